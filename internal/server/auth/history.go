@@ -41,7 +41,8 @@ type Difference struct {
 // Since returns the difference that turns old into r.
 func (r *Rules) Since(old *Rules) *Difference {
 	sameUser := func(a, b User) bool {
-		return bytes.Equal(a.Hash, b.Hash) && a.NoPassword == b.NoPassword && slices.Equal(a.Roles, b.Roles)
+		samePassword := bytes.Equal(a.Hash, b.Hash) && a.NoPassword == b.NoPassword
+		return samePassword && slices.Equal(a.Roles, b.Roles) && a.Quota == b.Quota
 	}
 	sameRole := func(a, b []Permission) bool { return slices.EqualFunc(a, b, Permission.Same) }
 	d := &Difference{Enabled: r.Enabled, Users: differing(old.Users, r.Users, sameUser), Roles: differing(old.Roles, r.Roles, sameRole)}
@@ -98,6 +99,7 @@ func (r *Rules) Surviving(later *Rules) *Rules {
 	}
 	for name, was := range r.Users {
 		user, kept := later.Users[name]
+		user.Quota = was.Quota
 		user.Roles = slices.DeleteFunc(slices.Clone(was.Roles), func(role string) bool { return !slices.Contains(user.Roles, role) })
 		switch {
 		case r.Enabled && name == Root && !slices.Contains(user.Roles, Root):
