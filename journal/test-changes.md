@@ -1086,6 +1086,6 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestApplyingLeavesInDoubtAKeyThatHasLostItsPart` | It passes, and has lost its mark. | Stricter. Its script and assertions are the same. |
 | `TestNoPartOfATransactionIsAppliedWithoutTheRest` | It expected the keys whose prepare is lost to be served. They must now stay in doubt too, and after a plain accept no key may have a value. | Stricter. It still names the exact keys that are left, and now reads them. |
 | `TestAWithheldWriteIsNotAppliedOverALaterOneThatWasKept` | Its key must stay in doubt, so a plain accept comes before the same check of its value. | As strict. A write that `--apply` had made would outlast the plain accept, and fail the same check. |
-| `TestRecoverDropsNoWriteThatASurvivorHasLogged` | It expected status 3 only if a write was partial. It now expects that exactly if a key is left in doubt, and still if a write was partial. Each whole put must be made, as before. | As strict on the writes. **Looser on what is served:** the store's own export now gives the status to expect, so an `--apply` that served no key would pass. Two scripts of `lab/sim` still require it to leave none. |
+| `TestRecoverDropsNoWriteThatASurvivorHasLogged` | It expected status 3 only if a write was partial. It now expects that exactly if a key is left in doubt, and still if a write was partial. Each whole put must be made, as before. | As strict on the writes. **Looser on what is served:** the store's own export now gives the status to expect, so an `--apply` that served no key would pass. Two scripts of `lab/sim` still require it to leave none. This test cannot require that a key is served: in one run with such a check, `--apply` made all 30 whole puts and left all of `credit/` in doubt, as the manual allows. |
 | The checker of the disaster seeds | A key that `--apply` serves may lack no part of a transaction. | Stricter. It gains a check, which excuses only a put that was itself among the whole writes. |
 | The checker of `chaos` | It excused the withheld writes of every key that `--apply` left in doubt. It now excuses only keys with writes in a second export, and requires the keys of a `partial` transaction to stay in doubt. | Stricter. It excuses fewer keys, and gains a check. |
