@@ -43,7 +43,7 @@ The batch keeps a fixed number of requests under way at every site. On four core
 | likewise | 22.6, 36.5 | 44% |
 | likewise | 88, 447 | 56%, of 66% offered |
 
-**We expected the loop's delay to be enough.** A trace in quarters of a second showed that bookings were slow exactly when under about 15% of the cores were idle, mostly during garbage collection and compaction. The loop's delay often read under 30 µs then: a packet reaches the inbox only once a thread has had a core.
+**We expected the loop's delay to be enough** (24b50ddb, replaced by 05fdcfb5). A trace in quarters of a second showed that bookings were slow exactly when under about 15% of the cores were idle, mostly during garbage collection and compaction. The loop's delay often read under 30 µs then: a packet reaches the inbox only once a thread has had a core.
 So nodes now also read their threads' waits from `/proc`. Elsewhere than on Linux they go by the loop alone.
 
 **We let a long line of batch work stand,** as any other does, which refuses its requests after 1 s. That failed 5,039 requests in 27 s, of workers that were willing to wait. Such a line now never stands.
@@ -52,6 +52,17 @@ So nodes now also read their threads' waits from `/proc`. Elsewhere than on Linu
 
 The last three rows show that no pace could meet it on those four cores: a steady rate keeps the 99th percentile only up to about a quarter of the peak. A node is most efficient when its queues are long, so 70% of that peak takes well over 70% of its time.
 And once batch work is in a log, every replica applies, flushes and compacts it with the priority of a booking. Meeting all three parts probably needs priorities there, for the loop's entries and for the store's background threads. That was not tried.
+
+In the simulation, where each node has its own processor and nothing is compacted, bookings take 42.5 ms beside batch work, 41.8 alone and 209 beside the same load unmarked. The batch keeps 45% (`TestBatchWorkYieldsToAnotherNodeThatItNeeds`).
+
+## What it costs those who do not use it
+
+`lab/peak` ran one node on two cores, with values of 200 bytes, for 3 s a load, before and after alternately. The host was busy. No difference shows, but one of under 5% could not.
+
+| CPU for each, µs | before | after |
+| --- | --- | --- |
+| put | 30.3, 28.9, 30.3 | 30.3, 31.8, 29.8 |
+| get | 5.6, 6.0, 5.8 | 6.2, 6.0, 5.6 |
 
 ## Finding the cause
 

@@ -122,6 +122,7 @@ func TestDashboard(t *testing.T) {
 	p.await(`document.getElementById("demo").hidden`)
 	p.await(`!document.querySelector("#latency .baseline")`)
 	p.awaitText("legend", "quorum 1")
+	p.await(`document.querySelector("#top td code")`)
 
 	t.Log("a click explains a group, and keys are shown as text")
 	p.clickFootOf("keyspace")
