@@ -1068,14 +1068,26 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 
 ## Since 1b7a7205: holds on history
 
-| test | the change | second reader |
+| test | the change | a second model |
 | --- | --- | --- |
-| `TestCompactionFailsABackup` | A backup's hold now stops a `Compact`, which `TestABackupOutlastsACompaction` checks. `TestCompactionFailsABackupWhoseHoldIsReleased` has the old check, after releasing the hold. | |
-| `TestADamagedMissingOrForeignFileIsNamed` | It releases the destination's hold before the `Compact` that is to end its chain. | |
-| The command `retains` of `upkeep`'s scripts | Its state has a span, since a hold is for some keys. No expectation has changed. | |
-| `TestAWatchReadsHistoryAsFastAsItWasWritten` | Its values are random, and it shares its steps with a benchmark. It is still marked. | |
-| `test/layers` | Packages of `internal/server` may import the generated code in `api`. | |
-| The planted bugs `collect-early`, `gap-is-hidden`, `gap-expires-early` and `feed-at-threshold` | They follow the code. | |
+| `TestCompactionFailsABackup` | A backup's hold now stops a `Compact`, which `TestABackupOutlastsACompaction` checks. `TestCompactionFailsABackupWhoseHoldIsReleased` has the old check, after releasing the hold. | As strict. The old assertion is unchanged, and the pair differ only in the release. The promise has changed: a `Compact` no longer ends a backup. |
+| `TestADamagedMissingOrForeignFileIsNamed` | It releases the destination's hold before the `Compact` that is to end its chain. | As strict. It still requires the same refusal. |
+| The command `retains` of `upkeep`'s scripts | Its state has a span, since a hold is for some keys. No expectation has changed. | As strict. A state with no span would now be under no hold. |
+| `TestAWatchReadsHistoryAsFastAsItWasWritten` | Its values are random, and it shares its steps with a benchmark. It is still marked. | As strict. The rows, rounds and comparison are the same. The time for writing gains one put and the making of 1 MiB of noise. |
+| `test/layers` | Packages of `internal/server` may import the generated code in `api`. | **Looser,** by one exception that the new service needs. Nothing checks its premise, that `api` imports nothing of ours, though that is so today. |
+| The planted bugs `collect-early`, `gap-is-hidden`, `gap-expires-early` and `feed-at-threshold` | They follow the code. | As strict. Each breaks the same rule. Read, and not run. |
+| `TestHolds`, which is new | Its first run failed 17 seeds, in which a watcher of every key met a restore. In the seeds with restorers, such a watcher now keeps to the witnessed keys. | **Narrower than first written,** and no older seed loses anything: none had both. The watchers' check takes any cordon for a failure, so it was wrong for these. The restorers check their own keys' feeds. No seed has one watch over both restored keys and others. |
+| The other checks of `TestHolds` | A full disk or a disaster anywhere in a seed excuses the breach of any hold in it. | New, and coarse: such a seed would pass a hold that was broken for no reason. It must still be listed as broken. |
+| The checks of the watchers, and of a replica's history | A held span may not end as compacted. Each key is checked from its own threshold. | Stricter. Without holds they are the same. |
+| `TestNoPinTakesAnothersPlace`, `TestADestinationsPinNeverGoesBack` | They have moved to `holds_test.go`. | As strict. Only names have changed. |
+
+## Since 1b7a7205: batch work
+
+| test | the change | a second model |
+| --- | --- | --- |
+| The seeds | In one in five, half of the operations are batch work, at a least pace of 0.25 a second. | No check has changed. Those seeds have **a different workload:** fewer of their operations overlap, since some wait or are refused. |
+| `chaos` | One small request in eight is batch work. | As strict. Those have the same deadline and checks, though such a get is no longer answered off the loop. |
+| `test/layers` | It places package `hot`. | As strict. |
 
 ## Since 1b7a7205: what `--apply` serves
 
