@@ -71,6 +71,17 @@ In the simulation, where each node has its own processor and nothing is compacte
   We first put the leader's other waits there too (2a409c3e), and took them out (a556fd76): they are mostly waits for a full link, where [bytes matter](bug-unknown-downlink.md).
 - **The saving is one prediction less another,** so that the model's error mostly cancels. It has a label for each fixed protocol, since the best for the cluster is not the best for each node.
 
+## Paying afterwards
+
+A model that was testing classes found three faults by reading.
+
+- A request's turn came after others had had its cost, and a retry began again. So at the least pace, a put of 1 MiB never started beside four busy connections.
+- A scan's answer was charged to the pace but not to its line, so small puts alternated with it one for one.
+- A scan that was run again for a larger answer waited in the queue a second time, with its memory reserved.
+
+One rule mends the first two: a batch line pays for its work afterwards, as in start-time fair queueing, and a refusal keeps its place. Only a query's first attempt now waits.
+A lone worker that awaits each answer still gets one turn for each of a scan's, since the queue never idles for it.
+
 ## What is left
 
 A coordinator hears only of the nodes that it exchanges heartbeats with. In a large cluster that need not be every replica of the batch's keys. A full link does not slow the pace, and watches have no class. None of that was measured.

@@ -89,6 +89,7 @@ type line[T any] struct {
 	queued, charged int           // their cost, and the charges of the line's running requests
 	turn            uint64        // of the first, on the scale of FairQueue.turn
 	since           clock.Instant // it has not been empty
+	owes            uint64        // in a BatchQueue, the turn at which its past work will have been paid for
 	standsUntil     clock.Instant // see FairQueue.stands
 	excess          float64       // the share of its requests that have lately been refused
 	index           int           // in FairQueue.waiting
@@ -113,22 +114,35 @@ func NewBacklog[T any](c *Controller) *FairQueue[T] {
 // A request that starts holds its claim once.
 func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
 	invariant.Check(claim.holders == 0, "a claim is entered only while nobody holds it")
+	l := q.lineOf(d)
+	*claim = Claim[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
+	if len(q.waiting) == 0 && q.fits(claim) || q.light(l, q.chargeFor(claim)) {
+		q.start(claim)
+		return true
+	}
+	if l.claims, l.queued = append(l.claims, claim), l.queued+claim.cost; len(l.claims) == 1 {
+		l.turn, l.since = q.nextTurn(l), claim.since
+		heap.Push(&q.waiting, l)
+	}
+	return false
+}
+
+func (q *FairQueue[T]) lineOf(d Demand) *line[T] {
 	l := q.lines[d.line()]
 	if l == nil {
 		l = &line[T]{stranded: d.Stranded}
 		q.lines[d.line()] = l
 	}
-	*claim = Claim[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
-	charge := q.chargeFor(claim)
-	if len(q.waiting) == 0 && q.fits(claim) || q.light(l, charge) {
-		q.start(claim)
-		return true
+	return l
+}
+
+// nextTurn returns that of a line's first request. Batch work pays afterwards, since the size of its answer is not known,
+// and a costly request could not outwait the others at a slow pace.
+func (q *FairQueue[T]) nextTurn(l *line[T]) uint64 {
+	if q.window.pace != nil {
+		return max(q.turn, l.owes)
 	}
-	if l.claims, l.queued = append(l.claims, claim), l.queued+claim.cost; len(l.claims) == 1 {
-		l.turn, l.since = q.turn+uint64(charge), claim.since
-		heap.Push(&q.waiting, l)
-	}
-	return false
+	return q.turn + uint64(q.chargeFor(l.claims[0]))
 }
 
 // Limit says how long a waiting request has left to be answered. If a line stood for that long, it would start only
@@ -152,7 +166,7 @@ func (q *FairQueue[T]) light(l *line[T], charge int) bool {
 
 func (q *FairQueue[T]) start(c *Claim[T]) {
 	if q.window.pace != nil {
-		q.window.pace.spend(c.cost) // and its claim is free for the next queue
+		q.pay(c.line, c.cost) // and its claim is free for the next queue
 		return
 	}
 	c.charge, c.slot, c.holders, c.since = q.chargeFor(c), len(q.running), 1, q.node.clock.Now()
@@ -198,14 +212,20 @@ func (q *FairQueue[T]) Next() (request T, ok bool) {
 		return request, false
 	}
 	l := q.waiting[0]
-	if q.turn = l.turn; len(l.claims) > 1 {
-		l.turn += uint64(q.chargeFor(l.claims[1]))
-		heap.Fix(&q.waiting, 0)
-	}
+	q.turn = l.turn
 	l.excess -= l.excess / excessMemory
 	c := q.pop(l)
 	q.start(c)
+	q.reorder(l)
 	return c.request, true
+}
+
+// reorder gives a line its next turn, if it has a request waiting.
+func (q *FairQueue[T]) reorder(l *line[T]) {
+	if len(l.claims) > 0 {
+		l.turn = q.nextTurn(l)
+		heap.Fix(&q.waiting, l.index)
+	}
 }
 
 // pop removes a line's first request, and leaves the next one its turn.
@@ -275,7 +295,8 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 		}
 	}
 	for key, l := range q.lines {
-		if l.charged == 0 && len(l.claims) == 0 {
+		inDebt := l.owes > q.turn && len(q.waiting) > 0
+		if l.charged == 0 && len(l.claims) == 0 && !inDebt {
 			delete(q.lines, key)
 		}
 	}

@@ -121,8 +121,22 @@ func (q BatchQueue[T]) Need(nodes plan.Nodes) {
 	}
 }
 
-// Answered charges for the size of an answer, which is most of what a scan costs.
-func (q BatchQueue[T]) Answered(bytes int) { q.window.pace.spend(bytes / bytesPerUnit) }
+// Answered charges a request for the size of its answer, which is most of what a scan costs.
+func (q BatchQueue[T]) Answered(d Demand, bytes int) {
+	if bytes >= bytesPerUnit {
+		l := q.lineOf(d)
+		q.pay(l, bytes/bytesPerUnit)
+		q.reorder(l)
+	}
+}
+
+// pay charges some batch work to the pace, and to the line that it came from.
+func (q *FairQueue[T]) pay(l *line[T], cost int) {
+	p := q.window.pace
+	most := p.rate * mostDebt.Seconds()
+	p.credit = max(p.credit-float64(cost), -most)
+	l.owes = max(l.owes, q.turn) + uint64(min(cost, int(most)+1))
+}
 
 // Rate returns the cost that may start in each second.
 func (q BatchQueue[T]) Rate() float64 { return q.window.pace.rate }
@@ -137,8 +151,6 @@ func (p *pace) open() bool {
 	p.held = p.held || p.credit <= 0
 	return p.credit > 0
 }
-
-func (p *pace) spend(cost int) { p.credit = max(p.credit-float64(cost), -p.rate*mostDebt.Seconds()) }
 
 // longestDelay returns that of this node, and of those that are needed by any request that may still be waiting.
 func (p *pace) longestDelay() time.Duration {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -146,7 +147,7 @@ func TestANodeReportsItsDelayOnlyWhileThatIsWanted(t *testing.T) {
 func TestALargeAnswerHoldsBackTheNextRequestsForAWhile(t *testing.T) {
 	r := newBatchRig()
 	r.send(1, Demand{})
-	r.batch.Answered(1 << 30)
+	r.batch.Answered(Demand{}, 1<<30)
 	next := r.send(1, Demand{})
 	for began := r.clock.Now(); next.startedAt == 0; r.advance(10 * time.Millisecond) {
 		if r.clock.Since(began) > 2*mostDebt {
@@ -155,6 +156,49 @@ func TestALargeAnswerHoldsBackTheNextRequestsForAWhile(t *testing.T) {
 	}
 	if waited := next.startedAt.Sub(r.started[0].startedAt); waited < mostDebt/2 {
 		t.Errorf("it waited for %v", waited)
+	}
+}
+
+// beside keeps some connections busy with small batch work at the least pace, and one more with a single worker whose requests
+// have some demand and size of answer. It returns how many of each were started.
+func (r *batchRig) beside(connections int, worker Demand, answer int) (small, own int) {
+	r.window.pace.rate = leastRate
+	for waiting, i := false, 0; i < 3000; i++ {
+		r.batch.Need(plan.Nodes{2})
+		r.node.gate.HearDelay(2, time.Second)
+		for c := range connections {
+			d := Demand{Connection: uint64(c + 1), Writes: true}
+			for l := r.lines[d.line()]; l == nil || len(l.claims) < 2; l = r.lines[d.line()] {
+				r.send(1, d)
+			}
+		}
+		if !waiting {
+			r.send(1, worker)
+		}
+		r.advance(10 * time.Millisecond)
+		waiting = !slices.ContainsFunc(slices.Concat(r.started, r.refused), func(q *request) bool { return q.Demand == worker })
+		for _, q := range r.started {
+			if q.Demand != worker {
+				small++
+				continue
+			}
+			own++
+			r.batch.Answered(worker, answer)
+		}
+		r.started, r.refused = nil, nil
+	}
+	return small, own
+}
+
+func TestALargeBatchRequestIsNotStarvedBySmallOnes(t *testing.T) {
+	if _, large := newBatchRig().beside(8, Demand{Writes: true, Bytes: 1 << 20}, 0); large < 3 {
+		t.Errorf("%d started in 30 s", large)
+	}
+}
+
+func TestAScanPaysForItsOwnAnswers(t *testing.T) {
+	if small, scans := newBatchRig().beside(1, Demand{}, 1<<20); small < 30*leastRate*2/5 || scans < 10 {
+		t.Errorf("%d small requests and %d scans started in 30 s", small, scans)
 	}
 }
 

@@ -50,7 +50,7 @@ func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator
 
 // enterBatch reports whether an operation is no batch work, or passes the queue for that at once.
 func (c *Coordinator) enterBatch(op *operation) bool {
-	if !op.txn.Batch {
+	if !op.txn.Batch || op.txn.Yielded {
 		return true
 	}
 	for _, d := range c.Router.Groups(op.footprint.All, op.demand.Groups) {

@@ -101,7 +101,7 @@ func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, 
 		return s.recheck(ctx, q, *first)
 	}
 	txn, rules := q.txn(), s.opts.Auth.Version()
-	txn.Room, txn.Batch = room, q.batch
+	txn.Room, txn.Batch, txn.Yielded = room, q.batch, q.yielded
 	if q.writes {
 		err = s.writing(ctx, auth.ToRun(txn), func(ctx context.Context) (err error) {
 			result, err = s.writeAttaching(ctx, txn)

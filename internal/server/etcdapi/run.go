@@ -28,10 +28,11 @@ const rereadWithin = mostRereadings * admission.MaxAnswerWait
 
 // A query is a transaction that may have to be run more than once, until its answer has room.
 type query struct {
-	txn    func() *kv.Txn // makes it afresh, since the backend may modify it
-	writes bool
-	batch  bool
-	most   int // if not zero, the largest room to try
+	txn     func() *kv.Txn // makes it afresh, since the backend may modify it
+	writes  bool
+	batch   bool
+	yielded bool // as in kv.Txn
+	most    int  // if not zero, the largest room to try
 }
 
 // run returns a query's result, and the allocation of its memory, which may be nil. Nearly every query takes one
@@ -61,6 +62,7 @@ func (s *service) reserveAndAttempt(ctx context.Context, q query, room int) (kv.
 	if err != nil {
 		return kv.Result{}, nil, err
 	}
+	q.yielded = true
 	return s.attempt(ctx, q, room, reserved)
 }
 
