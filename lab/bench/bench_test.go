@@ -194,6 +194,26 @@ func TestProcessesThatMeetStartTogetherAfterTheLast(t *testing.T) {
 	}
 }
 
+func TestAProcessKeepsTryingToMeetWhileTheStoreRefuses(t *testing.T) {
+	store := newFakeStore()
+	address, _ := store.serve(t)
+	var writes int
+	store.beforeWrite = func(*pb.TxnRequest) error {
+		if writes++; writes == 1 {
+			return rpctypes.ErrGRPCNoSpace
+		}
+		return nil
+	}
+	b, err := New(t.Context(), config(t, everything, address))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer b.Close()
+	if err := b.Meet(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
 type history = []*mvccpb.KeyValue
 
 func previous(h history) *mvccpb.KeyValue { return h[max(len(h)-2, 0)] }

@@ -32,14 +32,8 @@ func (b *Bench) Meet(ctx context.Context) error {
 	defer conn.Close()
 	kv, prefix := pb.NewKVClient(conn), fmt.Sprintf("bench-start/%d/", b.cfg.Seed)
 	for _, site := range b.share.Sites {
-		key := fmt.Appendf(nil, "%s%s/%d", prefix, sites[site], b.share.Shard+1)
-		arrival := strconv.AppendInt(nil, time.Now().UnixMilli(), 10)
-		put, err := kv.Put(ctx, &pb.PutRequest{Key: key, Value: arrival, PrevKv: true})
-		if err != nil {
+		if err := arrive(ctx, kv, fmt.Sprintf("%s%s/%d", prefix, sites[site], b.share.Shard+1)); err != nil {
 			return fmt.Errorf("meeting the other load processes: %w", err)
-		}
-		if put.PrevKv != nil {
-			return fmt.Errorf("%s exists, so this share has been played with this seed; choose another --seed", key)
 		}
 	}
 	for {
@@ -51,6 +45,28 @@ func (b *Bench) Meet(ctx context.Context) error {
 		case <-time.After(meetingPoll):
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// arrive writes the time to a key. It keeps trying for as long as a batch of the load would, since a process that gives up
+// forgets what it has loaded.
+func arrive(ctx context.Context, kv pb.KVClient, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	for first := true; ; first = false {
+		arrival := strconv.AppendInt(nil, time.Now().UnixMilli(), 10)
+		put, err := kv.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: arrival, PrevKv: true})
+		if first && put.GetPrevKv() != nil {
+			return fmt.Errorf("%s exists, so this share has been played with this seed; choose another --seed", key)
+		}
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(meetingPoll):
+		case <-ctx.Done():
+			return err
 		}
 	}
 }
