@@ -33,7 +33,8 @@ import (
 )
 
 const (
-	// maxMembershipPushes bounds how many peers are sent the membership between two rounds of heartbeats.
+	// maxMembershipPushes bounds how many peers are sent the membership in a round of heartbeats. A large cluster's is
+	// longer and changes more often, so there the bound is for as many rounds as it has crowds.
 	maxMembershipPushes = 3
 )
 
@@ -102,7 +103,8 @@ type Heartbeater struct {
 	forgottenStaged, forgottenSaved int
 
 	beatAt clock.Instant
-	pushes int // of the membership, since then
+	rounds int
+	pushes int // of the membership, in the latest rounds
 	sent   int
 
 	farthest time.Duration // the longest round trip to a peer that is well
@@ -267,7 +269,10 @@ func (h *Heartbeater) Beat() {
 		h.sendClosings(false)
 		return
 	}
-	h.beatAt, h.pushes = now.Add(liveness.Interval-h.config.TickInterval/2), 0
+	h.beatAt = now.Add(liveness.Interval - h.config.TickInterval/2)
+	if h.rounds++; h.rounds%h.Peers.Crowds() == 0 {
+		h.pushes = 0
+	}
 	h.detours.Beat()
 	h.noteReroutes()
 	h.measureFarthest()

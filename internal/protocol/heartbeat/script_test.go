@@ -36,6 +36,31 @@ func TestScripts(t *testing.T) {
 	})
 }
 
+func TestALargeMembershipThatKeepsChangingIsSentSeldom(t *testing.T) {
+	const self, seconds = 1, 10
+	cl := &cluster{random: rand.New(rand.NewPCG(1, 1)), note: func(string, ...any) {}}
+	cl.start(4, 4)
+	for id := plan.NodeID(5); id <= 380; id++ {
+		cl.members.Members = append(cl.members.Members, membership.Member{ID: id, Site: "0"})
+	}
+	sent := 0
+	for range seconds * time.Second / tick {
+		cl.members.Revision++
+		cl.nodes[self].Peers.SetMembership(new(cl.members))
+		cl.tick()
+		for _, d := range cl.inFlight {
+			for _, m := range d.packet.Messages {
+				if _, is := m.(*wire.Membership); is && d.from == self {
+					sent++
+				}
+			}
+		}
+	}
+	if sent < seconds || sent > 4*seconds {
+		t.Errorf("it was sent %d times in %d s", sent, seconds)
+	}
+}
+
 const tick = 25 * time.Millisecond
 
 type cluster struct {

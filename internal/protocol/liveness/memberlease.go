@@ -192,7 +192,7 @@ func (l *MemberLease) grantors(since clock.Instant) plan.Nodes {
 	asked, overdue := l.voters(), l.overdue(since)
 	// The crowds take turns to look for detours, as that takes heartbeats.
 	turn := pollTakes + l.pause(since)
-	if overdue && (int(p.clock.Since(since)/turn)+int(p.self))%l.crowds() == 0 {
+	if overdue && (int(p.clock.Since(since)/turn)+int(p.self))%p.Crowds() == 0 {
 		for _, id := range l.unheard() {
 			p.Watchlist.seekDetour(id, turn)
 		}
@@ -211,14 +211,15 @@ func (l *MemberLease) overdue(since clock.Instant) bool {
 	return since != 0 && l.peers.clock.Since(since) > pollTakes
 }
 
-func (l *MemberLease) crowds() int { return max(len(l.peers.members.Members)/crowdSize, 1) }
+// Crowds returns how many times larger the cluster is than a small one. What all its members may do at once is slowed by that.
+func (p *Peers) Crowds() int { return max(len(p.members.Members)/crowdSize, 1) }
 
 // pause returns the extra time between the polls for a renewal that has been due since some time.
 func (l *MemberLease) pause(since clock.Instant) time.Duration {
 	if !l.overdue(since) {
 		return 0
 	}
-	return time.Duration(l.crowds()-1) * Interval
+	return time.Duration(l.peers.Crowds()-1) * Interval
 }
 
 func (l *MemberLease) voters() plan.Nodes {
