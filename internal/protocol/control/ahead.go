@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 )
@@ -32,7 +33,7 @@ func (r *splitter) spreadLoad() {
 	growth, now := r.replica.Growth(), r.node.view.Clock.Now()
 	sampled, grown := len(growth.Trail)*growth.Spacing, r.loaded != 0 && growth.Total > r.loaded
 	r.loaded = growth.Total
-	if sampled < sampledBytes || !grown || now < r.nextLook || r.replica.Group() == plan.SystemGroup {
+	if sampled < sampledBytes || !grown || now < r.nextLook || r.replica.Group() == plan.SystemGroup || r.merger.placedForLoad() {
 		return
 	}
 	r.nextLook = now.Add(lookInterval)
@@ -97,6 +98,9 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (d
 		return false
 	}
 	s.group.Turn = &turn
+	if home != "" {
+		p.merger.boundary.Cause = advice.Placed
+	}
 	if p.placer.Settle(&s.group, home) {
 		s = p.situationOf(s.group)
 	}

@@ -28,8 +28,10 @@ const (
 	// A node begins a merge once in mergeInterval, and each group tries once in mergeRetry, so that all get their turn.
 	// A group that is on trial tries again after that time, if it is shorter.
 	mergeInterval, mergeRetry = 500 * time.Millisecond, time.Minute
-	// A node with more than crowdedReplicas also merges quiet groups, and moves groups of any size to merge them.
+	// A node with more than crowdedReplicas also merges quiet groups, and moves larger groups to merge them.
 	crowdedReplicas = 64
+	// It must have as many again for each followBytes of a group that is to move. One group fewer is worth only so much copying.
+	followBytes = 64 << 20
 	// On any other, two groups are brought to the same nodes only if the one that moves weighs at most cheapMove.
 	cheapMove = 48 << 20
 	// An early merge comes just after a change of traffic, when disks have least to spare. Every site would copy the group
@@ -94,6 +96,12 @@ func (m *merger) old() bool { return m.node.view.Clock.Since(m.replica.added) >=
 // piece reports whether the group was split off only so that the keys before it could be copied.
 func (m *merger) piece() bool { return m.boundary.Cause == advice.ForCopying }
 
+// placedForLoad reports whether the group was placed for a load that is still running. Whoever did that knew where the
+// keys would fall, so the group keeps its bounds and its nodes meanwhile.
+func (m *merger) placedForLoad() bool {
+	return m.boundary.Cause == advice.Placed && (m.node.balancer.Loading() || m.replica.LoadRate() > 0)
+}
+
 // rejoining reports whether the group is a piece that is expected to be merged back soon, and so should stay where it is.
 func (m *merger) rejoining() bool {
 	return m.piece() && m.node.view.Clock.Since(m.replica.added) < mergeRetry
@@ -129,7 +137,7 @@ func (p *planner) mayMerge(s *situation) bool {
 		return false
 	case m.piece():
 		return true
-	case p.node.settings.NoMerging || !p.replica.Measured():
+	case p.node.settings.NoMerging || !p.replica.Measured() || m.placedForLoad():
 		return false
 	case m.idleFor() >= coldAfter:
 		return true
@@ -150,6 +158,12 @@ func (p *planner) mayMerge(s *situation) bool {
 }
 
 func (n *shared) crowded() bool { return n.resizing.replicas > crowdedReplicas }
+
+// mayFollow reports whether a group of some weight is worth moving to its neighbour's nodes now.
+func (n *shared) mayFollow(weight int64) bool {
+	dear := weight > cheapMove && (n.balancer.Loading() || !n.balancer.Roomy())
+	return !dear && int64(n.resizing.replicas) > crowdedReplicas*(1+weight/followBytes)
+}
 
 // askLeft queries the left neighbour, if it is time to.
 func (p *planner) askLeft(s *situation) {
@@ -194,7 +208,7 @@ func (p *planner) hearLeft(q Query, left wire.GroupStatus) {
 	case together || cheap && (sameSites || reason != "quiet") && (light || reason == "transactions"):
 		p.node.out.command(Command{Kind: Merge, Group: q.Group, Key: q.Key})
 		p.node.out.report(event.Event{Kind: event.MergeChosen, Group: q.Group, Reason: reason})
-	case light && sameSites && p.node.crowded() && own <= 2*theirs: // so no key is moved more than a few times
+	case light && sameSites && p.node.mayFollow(own) && own <= 2*theirs: // so no key is moved more than a few times
 		p.placer.Follow(&s.group, left.Plan.Replicas)
 		p.merger.asked, p.busy = 0, true
 	default:

@@ -71,7 +71,7 @@ type planner struct {
 func newPlanner(node *shared, replica *member, placer *rebalance.Placer) *planner {
 	now := node.view.Clock.Now()
 	p := &planner{node: node, replica: replica, placer: placer, since: now, span: replica.Span()}
-	p.splitter = splitter{node: node, replica: replica, traffic: &p.traffic}
+	p.splitter = splitter{node: node, replica: replica, traffic: &p.traffic, merger: &p.merger}
 	p.merger = merger{node: node, replica: replica, since: now, active: now}
 	p.links = newLinkGuard(node.view, replica, &placer.Claimant)
 	p.chooser = chooser{node: node, claimant: &placer.Claimant}

@@ -63,6 +63,7 @@ type splitter struct {
 	node    *shared
 	replica *member
 	traffic *observe.Traffic
+	merger  *merger
 
 	searched   clock.Instant
 	contention model.Contention // estimated from the samples at each search
@@ -140,7 +141,7 @@ func (r *splitter) tooLarge() bool {
 	if weight <= r.node.resizing.rangeBytes {
 		return false
 	}
-	return weight > maxGroupBytes || r.node.balancer.Sized() && weight > r.node.largest()
+	return weight > maxGroupBytes || r.node.balancer.Sized() && weight > r.node.largest() && !r.merger.placedForLoad()
 }
 
 // splitForSize halves a group that is too large. If many transactions would cross that cut, it waits for as long as it can.

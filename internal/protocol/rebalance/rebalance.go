@@ -22,6 +22,7 @@ package rebalance
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -84,6 +85,7 @@ type Balancer struct {
 	quota        quota
 	crossings    crossings
 	fullest      float64             // the most bytes that a neighbour holds
+	loaded       clock.Instant       // when a bulk load was last filling this node or a neighbour
 	fills        map[plan.NodeID]int // how many of the groups that it leads are getting a new replica on each node
 	placers      int                 // how many are open, which is how many groups the node leads
 }
@@ -146,6 +148,9 @@ func (b *Balancer) Balance() {
 	for _, n := range around.neighbours {
 		b.fullest = max(b.fullest, n.Load.Bytes)
 	}
+	if around.own.Loading > 0 || slices.ContainsFunc(around.neighbours, func(n place.Neighbour) bool { return n.Load.Loading > 0 }) {
+		b.loaded = b.view.Clock.Now()
+	}
 	b.quota.renew(&b.load, around.neighbours)
 	b.shedder.shed(around)
 }
@@ -162,6 +167,12 @@ func (b *Balancer) Outweighs(bytes int) bool {
 	}
 	return nodes > 1 && float64(bytes) > 1.5*sum/nodes
 }
+
+// Loading reports whether a bulk load is filling this node or its neighbours, or has only paused.
+func (b *Balancer) Loading() bool { return b.loaded != 0 && b.view.Clock.Since(b.loaded) < time.Minute }
+
+// Roomy reports whether the node's disk has room for moves that only tidy up.
+func (b *Balancer) Roomy() bool { return b.load.disk.Roomy(b.load.total) }
 
 // Sized reports whether the node has measured every replica that it started with.
 func (b *Balancer) Sized() bool { return b.load.measured != 0 && b.load.unsized == 0 }

@@ -209,7 +209,7 @@ func (p *Placer) Settle(g *place.Group, home plan.Site) bool {
 		return false
 	}
 	s, before := p.newSiting(g), g.Sites
-	s.Home, s.Use, s.Held, s.Loading = site, nil, 0, true
+	s.Home, s.Use, s.Held = site, nil, 0
 	g.Sites, p.siting.reason = s.Fit(0, before.Len()), "home"
 	return g.Sites != before
 }

@@ -88,6 +88,7 @@ const (
 	ForTraffic              // its traffic was unlike its neighbour's
 	ForLoad                 // the two were too busy together
 	ForCopying              // the keys before it were to be sent as a snapshot
+	Placed                  // it was put on its nodes while empty, for a load to come
 )
 
 // A Boundary is what is known of why a group starts where it does.

@@ -20,6 +20,9 @@ const (
 	downAfter, upAfter = 500 * time.Millisecond, 2 * time.Second
 	// LostAfter is how long a node may be down before its replicas are rebuilt elsewhere. It leaves time for a restart.
 	LostAfter = 20 * time.Second
+	// A node that still answers now and then has a second more for each reprieveBytes that it holds, up to longestReprieve. It
+	// is often only overloaded, and rebuilding it would overload its neighbours.
+	reprieveBytes, longestReprieve = 32 << 20, 10 * time.Minute
 	// recoveryTime is how long after a node's return the lag of its replicas is taken to be its own, not its site's.
 	recoveryTime = 20 * time.Second
 	// A dead node stops being watched once it has no replicas. After forgetAfter it may be given some again.
@@ -29,7 +32,8 @@ const (
 // conditions is the recent history of the peers' health.
 type conditions struct {
 	outages map[plan.NodeID]*outage
-	met     map[plan.NodeID]bool // the nodes that have been seen well
+	met     map[plan.NodeID]bool    // the nodes that have been seen well
+	bytes   map[plan.NodeID]float64 // what each held, at its last report
 }
 
 type outage struct {
@@ -39,7 +43,7 @@ type outage struct {
 }
 
 func newConditions() conditions {
-	return conditions{outages: make(map[plan.NodeID]*outage), met: make(map[plan.NodeID]bool)}
+	return conditions{outages: make(map[plan.NodeID]*outage), met: make(map[plan.NodeID]bool), bytes: make(map[plan.NodeID]float64)}
 }
 
 // UpdateConditions follows the health of the nodes that this one exchanges heartbeats with.
@@ -89,7 +93,11 @@ func (m *Monitor) updateOutage(node plan.NodeID, linked plan.Nodes) {
 		o.since = now
 	}
 	o.last, o.condition = now, place.Down
-	if now.Sub(o.since) >= LostAfter {
+	patience := LostAfter
+	if m.peers.DownFor(node) < LostAfter {
+		patience += min(time.Duration(m.conditions.bytes[node]/reprieveBytes)*time.Second, longestReprieve)
+	}
+	if now.Sub(o.since) >= patience {
 		o.condition = place.Lost
 	}
 }

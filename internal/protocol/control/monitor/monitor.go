@@ -75,6 +75,7 @@ func (m *Monitor) Meter() *gauge.Meter { return &m.meter }
 // Hear takes in a node's load report.
 func (m *Monitor) Hear(from plan.NodeID, report *advice.LoadReport) {
 	now, site := m.Clock.Now(), m.Membership.SiteOf(from)
+	m.conditions.bytes[from] = report.Load.Bytes
 	m.gauge.Hear(now, from, site, report.Reading)
 	m.links.Hear(now, from, site, report.Reading.Busy, report.Traffic)
 }

@@ -48,9 +48,11 @@ func (d *Disk) Code(c *codec.Coder) {
 // After returns the disk as it will be with some more bytes.
 func (d Disk) After(bytes float64) Disk { return Disk{d.Known, d.Free - bytes} }
 
-// History and compaction take about half as much again as the replicas do. A node that lacks
-// that room takes nothing more, and one that lacks half of it gives what it can.
-func (d Disk) roomy(l Load) bool   { return !d.Known || d.Free > l.Bytes/2 }
+// Roomy reports whether the disk has room for the history and compaction of some replicas, which take about half as much again.
+// A node that lacks that takes nothing more, unless from a fuller one.
+func (d Disk) Roomy(l Load) bool { return !d.Known || d.Free > l.Bytes/2 }
+
+// cramped reports whether it lacks even half of that. Its node then gives what it can.
 func (d Disk) cramped(l Load) bool { return d.Known && d.Free < l.Bytes/4 }
 
 func (d Disk) full() bool { return d.Known && d.Free < 0 }
@@ -66,7 +68,9 @@ func (s *shedding) fits(o Offload, to Neighbour) bool {
 	after := to.Load.Plus(1, o.Load)
 	narrowsGap := s.bulky() && after.Bytes < s.Load.Bytes
 	share := (after.Replicas <= ceiling*s.mean.Replicas+fewReplicas || narrowsGap) && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
-	return to.Disk.After(o.Load.Bytes).roomy(after) && (share || s.Disk.cramped(s.Load))
+	disk := to.Disk.After(o.Load.Bytes)
+	room := disk.Roomy(after) || narrowsGap && !disk.cramped(after) && disk.Free > s.Disk.Free
+	return room && (share || s.Disk.cramped(s.Load))
 }
 
 // bulky reports whether the nodes hold a few large groups. Their number then says little of their bytes.

@@ -116,7 +116,7 @@ func (d SiteDisk) fullness(more float64) float64 {
 }
 
 func (d SiteDisk) hasRoom(bytes float64) bool {
-	return d.After(bytes).roomy(Load{Bytes: d.Bytes + bytes})
+	return d.After(bytes).Roomy(Load{Bytes: d.Bytes + bytes})
 }
 
 // A Survey is what a node knows of all the sites. Its slices are by the number of the site.
@@ -125,7 +125,7 @@ type Survey struct {
 	Ring  []int
 	Disks []SiteDisk
 	Up    model.Sites // those with a node that answers
-	Thin  model.Sites // those that can receive only so much
+	Thin  model.Sites // those that can receive only so much; that comes and goes, so no copy leaves them for it
 }
 
 // A Siting is the choice of one group's sites.
@@ -184,11 +184,8 @@ func (s *Siting) ranked() []int {
 		step := (i + 1) / 2 * (i%2*2 - 1)
 		ranked[i] = ring[(centre+step+len(ring))%len(ring)]
 	}
-	wide := func(site int) bool { return s.Loading || !s.Thin.Has(site) }
 	slices.SortStableFunc(ranked, func(a, b int) int {
-		return cmp.Or(
-			trueFirst(s.Pinned.Has(a), s.Pinned.Has(b)), cmp.Compare(s.use(b), s.use(a)),
-			trueFirst(a == home, b == home), trueFirst(wide(a), wide(b)))
+		return cmp.Or(trueFirst(s.Pinned.Has(a), s.Pinned.Has(b)), cmp.Compare(s.use(b), s.use(a)), trueFirst(a == home, b == home))
 	})
 	return ranked
 }
@@ -277,7 +274,7 @@ func (s *Siting) ForUse(kept model.Sites, cheap bool) SiteMove {
 	for from >= 0 && !kept.Has(ranked[from]) {
 		from--
 	}
-	if to < 0 || from < to {
+	if to < 0 || to >= kept.Len() || from < to { // it does not go to a site that is only standing in for a better
 		return SiteMove{}
 	}
 	from, to = ranked[from], ranked[to]
@@ -287,6 +284,8 @@ func (s *Siting) ForUse(kept model.Sites, cheap bool) SiteMove {
 		move.Reason = "pinned"
 	case s.use(to) > 0 && s.Use[from] < clearLead*s.Use[to]:
 		move.Reason = "traffic"
+	case s.Thin.Has(to) && s.use(to) == 0 && !s.Loading:
+		return SiteMove{}
 	case evident && s.use(from) == 0 && (cheap || s.Disks[to].fullness(s.Bytes) <= s.Disks[from].fullness(0)):
 		move.Reason = "home"
 	default:
