@@ -112,8 +112,16 @@ func (c *Controller) Explain(group plan.GroupID) *advice.Explanation {
 	if e.Decision = explainDecision(s, e.Last, best); p.enrolment.pooled() {
 		e.Decision += fmt.Sprintf("; it is priced together with %d like groups", p.enrolment.run.pooled-1)
 	}
-	e.Decision += explainSites(s, p.placer.Wish())
+	e.Decision += explainSites(s, p.placer.Wish()) + explainLocks(observe.Sum(s.recent))
 	return e
+}
+
+// explainLocks continues a decision with the time that requests wait for each other, if that is a tenth of their latency.
+func explainLocks(total observe.Counts) string {
+	if total.Finished.Sum() < noticeable || total.LockWaits <= total.Latency.Sum()/10 {
+		return ""
+	}
+	return fmt.Sprintf("; its requests wait %.0f ms for locks on average, which the predictions leave out", total.LockWaits/total.Finished.Sum())
 }
 
 // explainSites continues a decision with where the group's copies are, if its policy limits them.

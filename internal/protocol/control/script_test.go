@@ -36,7 +36,7 @@ import (
 //	explain, switches    print what an operator is told of the first group
 //
 // A line of traffic is a site or "each", with its reads, writes and shared writes a second, their bytes, and the table
-// that they go to. With tied=KEY, each of the writes has that key too. With partners=P, run has other groups' leaders say that they have the plan P.
+// that they go to. With locked=D, each write waits so long for a lock. With tied=KEY, each of the writes has that key too. With partners=P, run has other groups' leaders say that they have the plan P.
 func TestScripts(t *testing.T) {
 	modeltest.RunScripts(t, func() modeltest.Script { return new(script).run })
 }
@@ -166,7 +166,7 @@ func (s *script) requests(l modeltest.Line, n int) {
 	for site, rates := range modeltest.Demand(s.controller.View().World, []modeltest.Line{l}).Rates {
 		for _, op := range slices.Concat(
 			slices.Repeat([]observe.Op{{Bytes: bytes}}, due(rates.Reads)),
-			slices.Repeat([]observe.Op{{Write: true, Bytes: bytes}}, due(rates.Writes)),
+			slices.Repeat([]observe.Op{{Write: true, Bytes: bytes, LockWait: l.Duration("locked")}}, due(rates.Writes)),
 			slices.Repeat([]observe.Op{{Write: true, Groups: 2, Partner: keys.User("zone")}}, due(rates.Shared)),
 		) {
 			s.request(site, op, keys.User(fmt.Sprintf("%s/%06d", cmp.Or(l.Text("table"), "ships"), s.random.IntN(1e6))), l.Text("tied"))
@@ -186,7 +186,7 @@ func (s *script) request(site int, op observe.Op, key, tied string) {
 		g.Entries++
 	}
 	var sample *observe.Sample
-	if latency := time.Duration(millis * float64(time.Millisecond)); site == view.Home {
+	if latency := time.Duration(millis*float64(time.Millisecond)) + op.LockWait; site == view.Home {
 		g.counter.Arrive(ct.Self, op)
 		sample = g.counter.Finish(ct.Self, op, latency, s.random)
 	} else {

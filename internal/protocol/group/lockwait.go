@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A LockWait is how long a replica has kept a request behind others for its keys, in milliseconds. It is only for the log of slow
-// requests. A write's is in its entry, since the replica that answers it is seldom the leader that has kept it.
+// A LockWait is how long a replica has kept a request behind others for its keys, in milliseconds. It is only shown to
+// operators. A write's is in its entry, since the replica that answers it is seldom the leader that has kept it.
 type LockWait uint16
 
 // NewLockWait is zero for a wait that is too short to be worth its bytes.

@@ -166,6 +166,7 @@ func (rep *localReplica) served(req *serve.Request, reply *wire.Reply) {
 	if !op.Write {
 		op.Bytes = reply.Size()
 	}
+	op.LockWait = reply.Waited.Duration()
 	sample := rep.counter.Finish(req.Message.Origin, op, rep.shard.view.Clock.Since(req.Arrived), rep.rand)
 	if sample == nil {
 		return

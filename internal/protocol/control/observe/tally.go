@@ -76,6 +76,7 @@ type Counts struct {
 	Bytes             model.Mix // of the writes that arrived, and of the answers to the reads that finished
 	SharedReads       float64   // those among the reads that arrived which span groups
 	Squares           model.Mix // of the shares that the arrivals counted for: the variance of Arrived, by chance
+	LockWaits         float64   // the part of Latency that was spent behind other requests for the same keys
 }
 
 // Sizes returns the mean bytes of each kind of operation.
@@ -117,6 +118,7 @@ func (c Counts) Plus(times float64, other Counts) Counts {
 		Bytes:       c.Bytes.Plus(times, other.Bytes),
 		SharedReads: c.SharedReads + times*other.SharedReads,
 		Squares:     c.Squares.Plus(times, other.Squares),
+		LockWaits:   c.LockWaits + times*other.LockWaits,
 	}
 }
 
@@ -128,6 +130,7 @@ func (c *Counts) Code(coder *codec.Coder) {
 	codec.Struct(coder, 4, (*codedMix)(&c.Bytes))
 	codeAmount(coder, 5, &c.SharedReads)
 	codec.Struct(coder, 6, (*codedMix)(&c.Squares))
+	codeAmount(coder, 7, &c.LockWaits)
 }
 
 // A Report is what one replica saw during a window of time.
@@ -155,6 +158,8 @@ type Op struct {
 	Groups  int    // how many groups the whole request spans
 	Bytes   int    // of a write, or of the answer to a read
 	Partner string // a key in one of the other groups
+
+	LockWait time.Duration // known once it has finished
 }
 
 // bytes returns the operation's bytes, under its kind. They are all this group's.
@@ -215,6 +220,9 @@ func (t *Tally) Finish(op Op, latency time.Duration, random *rand.Rand) *Sample 
 	t.counts.Finished = t.counts.Finished.Plus(1, mix)
 	t.counts.Latency = t.counts.Latency.Plus(Millis(latency), mix)
 	t.longest = max(t.longest, latency)
+	if op.LockWait > 0 {
+		t.counts.LockWaits += Millis(op.LockWait) * mix.Sum()
+	}
 
 	r := &t.reads
 	if op.Write {

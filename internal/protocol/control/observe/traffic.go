@@ -283,7 +283,9 @@ func (c Counts) times(reads, writes float64) Counts {
 	scale := func(m model.Mix) model.Mix {
 		return model.Mix{Reads: m.Reads * reads, Writes: m.Writes * writes, Shared: m.Shared * writes}
 	}
-	return Counts{scale(c.Arrived), scale(c.Finished), scale(c.Latency), scale(c.Bytes), c.SharedReads * reads, scale(c.Squares)}
+	return Counts{
+		scale(c.Arrived), scale(c.Finished), scale(c.Latency), scale(c.Bytes), c.SharedReads * reads, scale(c.Squares), c.LockWaits * writes,
+	}
 }
 
 // Mix returns the operations that the sample stands for.
