@@ -75,6 +75,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [ranges](ranges.md) | Groups grow to 4 GiB and are copied in pieces; busy neighbours merge; no cut parts a counter from its rows. |
 | [splitting](splitting.md) | Groups are split where samples show that the mix of traffic changes. |
 | [bulk-loads](bulk-loads.md) | Ranges ahead of a load are split off and dealt round each site; new keys are paced by the slowest replica. |
+| [copies](copies.md) | A group in three sites of five keeps to its home and that site's neighbours on a ring; large groups are evened out to a tenth. |
 | [reservations](reservations.md) | A leader reserves capacity at a site before it moves there, and a leader transfer survives saturated nodes. |
 | [placement](placement.md) | A node with too much load moves replicas to its neighbours, and there is no master. |
 
