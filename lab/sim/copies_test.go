@@ -37,9 +37,9 @@ func TestALoadIntoAPlacedGroupIsWrittenThreeTimesAndStaysThere(t *testing.T) {
 
 func TestASiteThatStaysDownIsReplacedARangeAtATime(t *testing.T) {
 	t.Parallel()
-	s := withRanges(t, 1, 1, 1, 1, 1)
-	s.scenario.repairAfter = 30 * time.Second
-	s.control()
+	started := newScript(t, 1, 1, 1, 1, 1)
+	started.scenario.repairAfter = 30 * time.Second
+	s := fillRanges(started)
 	s.tell(func(next *membership.View) {
 		next.Policies = next.Policies.With(policy.Policy{Copies: 3, Pin: plan.Owner, PinLeader: "A"})
 	})
@@ -67,7 +67,7 @@ func TestASiteThatStaysDownIsReplacedARangeAtATime(t *testing.T) {
 		}
 		return inThreeSites()
 	})
-	if s.largestOffer == 0 || s.largestOffer > 4*rowsPerRange*rowBytes {
-		t.Errorf("the largest snapshot had %d bytes", s.largestOffer)
+	if s.mostGroups < 3*groups {
+		t.Errorf("%d groups were copied as only %d pieces", groups, s.mostGroups)
 	}
 }

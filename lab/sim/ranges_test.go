@@ -25,7 +25,11 @@ const rangeRows, rowBytes, rowsPerRange = 1024, 1000, 16
 func rowKey(row int) string { return fmt.Sprintf("%s/%04d", keyName(0), row) }
 
 func withRanges(t *testing.T, sites ...int) *rangesScript {
-	s := &rangesScript{script: startScript(t, newWorld(*firstFlag, nil), sites, func(_, _ int) time.Duration { return 40 * time.Millisecond })}
+	return fillRanges(startScript(t, newWorld(*firstFlag, nil), sites, func(_, _ int) time.Duration { return 40 * time.Millisecond }))
+}
+
+func fillRanges(started *script) *rangesScript {
+	s, t, sites := &rangesScript{script: started}, started.t, started.scenario.sites
 	s.tuning.knobs.RangeBytes, s.tuning.knobs.MinPieceBytes = rowsPerRange*rowBytes, 0
 	s.control()
 	s.scenario.fullSize = true // so that the checks do not visit every group in every iteration
