@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 	"google.golang.org/grpc/grpclog"
 
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/server/etcdapi"
@@ -148,6 +149,7 @@ func runNode(command *cobra.Command, c node.Config, logLevel, logFormat string) 
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2) // with one thread, the loop stands still for much of each sync
 	}
+	socket.StartPollers()
 	go threads.CalmMonitor(command.Context())
 	switch err := node.Run(heedSignals(command.Context(), log), c); {
 	case err == nil:

@@ -15,7 +15,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,7 +97,7 @@ type Server struct {
 func NewServer(config Config) *Server {
 	return &Server{
 		config: config, methods: make(map[string]*method), services: make(map[string]grpc.ServiceInfo),
-		inflating: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), yielding: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		inflating: make(chan struct{}, max(socket.Processors()/2, 1)), yielding: make(chan struct{}, max(socket.Processors()/2, 1)),
 		conns: make(map[*Conn]bool),
 	}
 }

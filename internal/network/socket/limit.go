@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,7 +71,7 @@ func LimitIdle(l net.Listener, places int, logger *slog.Logger) net.Listener {
 func limit(l net.Listener, places, mostStrangers int, logger *slog.Logger) net.Listener {
 	return &limited{
 		Listener: l, places: places, mostStrangers: mostStrangers, logger: logger, warnings: rate.Sometimes{Interval: time.Minute},
-		turns: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1)), changed: make(chan struct{}, 1),
+		turns: make(chan struct{}, max(Processors()/4, 1)), changed: make(chan struct{}, 1),
 		bySource: make(map[netip.Addr]int), known: make(sources), failed: make(sources),
 	}
 }

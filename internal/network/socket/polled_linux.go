@@ -63,7 +63,7 @@ type direction struct {
 // Otherwise read runs on the poller's thread, so it should seldom wait for anything but c.
 func (p *Poller) Run(c net.Conn, read func()) {
 	q, ok := innermost(c).(*quiet)
-	if !ok || !p.start() {
+	if !ok || p == nil {
 		read()
 		return
 	}

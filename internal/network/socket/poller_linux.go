@@ -3,6 +3,7 @@ package socket
 import (
 	"encoding/binary"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,10 @@ const (
 	longRound = 150 * time.Microsecond
 	// A job that has had the thread for stuckAfter, or up to twice that, keeps it, and the poller takes another.
 	stuckAfter = 10 * time.Millisecond
+
+	// yieldEvery is well within the runtime's time slice. At the end of that, its monitor thread takes the processor away, and
+	// then looks for others to take every 20 µs.
+	yieldEvery = 4 * time.Millisecond
 
 	longestSleep = time.Hour
 	bellID       = 0 // stands for the eventfd among the sockets
@@ -33,10 +38,8 @@ func now() time.Duration { return time.Since(processStart) }
 // coroutine, which wakes nobody. A round is one poll, its readers, and then the timers that are due.
 //
 // It is only for work that trickles in. Whatever is long, or waits behind much else, is given a goroutine as before.
-// See journal/pollers.md.
+// A nil poller leaves everything to the runtime. See journal/pollers.md.
 type Poller struct {
-	starting    sync.Once
-	works       bool
 	epoll, bell int
 	asleep      atomic.Bool // the thread is in epoll or on its way there, and nobody has rung the bell
 
@@ -63,22 +66,19 @@ type round struct {
 	timed   bool // the timers have been chosen
 }
 
-// start reports whether the poller works. It does not if the process is out of files.
-func (p *Poller) start() bool {
-	p.starting.Do(func() {
-		var err error
-		if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-			return
-		}
-		if p.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
-			return
-		}
-		if p.works = p.watch(p.bell, bellID, unix.EPOLLIN) == nil; p.works {
-			p.sockets, p.watchdog = make(map[int32]*polled), runtimeTimer(p.relieve)
-			go p.run(p.shift)
-		}
-	})
-	return p.works
+// newPoller returns nil if the process is out of files.
+func newPoller() *Poller {
+	p := &Poller{sockets: make(map[int32]*polled)}
+	var err error
+	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil
+	}
+	if p.bell, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil || p.watch(p.bell, bellID, unix.EPOLLIN) != nil {
+		return nil
+	}
+	p.watchdog = runtimeTimer(p.relieve)
+	go p.run(p.shift)
+	return p
 }
 
 func (p *Poller) watch(fd int, id int32, events uint32) error {
@@ -87,20 +87,25 @@ func (p *Poller) watch(fd int, id int32, events uint32) error {
 
 // run polls until another goroutine has taken over.
 func (p *Poller) run(shift int) {
-	events := make([]unix.EpollEvent, 64)
+	events, yieldedAt := make([]unix.EpollEvent, 64), now()
 	for p.mu.Lock(); p.shift == shift; p.mu.Lock() {
 		at := now()
 		job := p.takeJob(at)
-		if p.working = job != nil; !p.working {
+		switch p.working = job != nil; {
+		case p.working:
+			if at+stuckAfter > p.watchedUntil {
+				p.watchedUntil = at + 2*stuckAfter
+				p.watchdog.Reset(2 * stuckAfter)
+			}
+			p.mu.Unlock()
+			job()
+		case at-yieldedAt > yieldEvery:
+			p.mu.Unlock()
+			runtime.Gosched()
+			yieldedAt = now()
+		default:
 			p.poll(events, at)
-			continue
 		}
-		if at+stuckAfter > p.watchedUntil {
-			p.watchedUntil = at + 2*stuckAfter
-			p.watchdog.Reset(2 * stuckAfter)
-		}
-		p.mu.Unlock()
-		job()
 	}
 	p.mu.Unlock()
 }
@@ -155,13 +160,16 @@ func (p *Poller) poll(events []unix.EpollEvent, at time.Duration) {
 	p.asleep.Store(true)
 	p.mu.Unlock()
 
-	events = events[:epollWait(p.epoll, events, int(milliseconds))]
+	n, err := unix.EpollWait(p.epoll, events, int(milliseconds))
+	if err != nil && err != unix.EINTR {
+		panic("epoll_wait: " + err.Error())
+	}
 
 	p.asleep.Store(false)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	*r = round{began: now(), readers: r.readers[:0], timers: r.timers[:0]}
-	for _, e := range events {
+	for _, e := range events[:max(n, 0)] {
 		if s := p.sockets[e.Fd]; s != nil && s.notify(e.Events) {
 			r.readers = append(r.readers, s)
 		}
@@ -189,7 +197,7 @@ type timer struct {
 // NewTimer returns a timer that is not set, and whose function runs on the poller's thread. That should be short. If a
 // reader resets the timer to zero, it expires at the end of the same round.
 func (p *Poller) NewTimer(expired func()) Timer {
-	if !p.start() {
+	if p == nil {
 		return runtimeTimer(expired)
 	}
 	return &timer{poller: p, expired: expired}

@@ -4,8 +4,10 @@ package socket
 
 import "net"
 
-// A Poller leaves everything to the runtime on this system.
-type Poller struct{ _ byte }
+// A Poller is always nil on this system.
+type Poller struct{}
+
+func newPoller() *Poller { return nil }
 
 // Run calls read.
 func (*Poller) Run(_ net.Conn, read func()) { read() }

@@ -15,6 +15,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 )
 
+func TestMain(m *testing.M) {
+	socket.StartPollers()
+	m.Run()
+}
+
 // patience is only for a test that has failed.
 const patience = time.Minute
 

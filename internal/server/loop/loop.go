@@ -10,7 +10,6 @@ package loop
 import (
 	"cmp"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,12 +69,12 @@ type delivery struct {
 type Loop struct {
 	config Config
 
-	// The inboxes. Whoever adds to one then calls Wake or nudge.
+	// The inboxes. Whoever adds to one then calls Wake, arrived or nudge.
 	packets    [wire.Lanes]chan delivery
 	requests   chan request
 	tasks      chan func(*host.Host)
 	wake       chan struct{}
-	afterRound socket.Timer // of the poller
+	afterRound socket.Timer // nil without a poller
 
 	members atomic.Pointer[membership.View]
 	status  atomic.Pointer[host.Status]
@@ -117,9 +116,9 @@ func Start(config Config) (*Loop, error) {
 		stopped:  make(chan struct{}),
 		writer:   newWriter(config.Log, config.Metrics),
 		workers:  newWorkers(),
-		helpers:  newHelpers(runtime.GOMAXPROCS(0)),
+		helpers:  newHelpers(socket.Processors()),
 	}
-	l.timer, l.afterRound = socket.Peers.NewTimer(l.lend), socket.Peers.NewTimer(l.lend)
+	l.makeTimers(socket.Peers)
 	for lane := range l.packets {
 		l.packets[lane] = make(chan delivery, maxWaitingPackets[lane])
 	}
@@ -265,7 +264,7 @@ func (l *Loop) Err() error {
 	return nil
 }
 
-// Deliver hands the host some packets. It waits while the lane's inbox is full.
+// Deliver hands the host some packets. It waits while the lane's inbox is full, and may run an iteration.
 func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, packets ...*wire.Packet) {
 	at := time.Now()
 	for _, p := range packets {
@@ -280,7 +279,7 @@ func (l *Loop) Deliver(from plan.NodeID, lane wire.Lane, packets ...*wire.Packet
 		case <-l.stopped:
 		}
 	}
-	l.Wake()
+	l.arrived()
 }
 
 func (l *Loop) adopt(r *membership.View) {

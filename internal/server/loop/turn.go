@@ -3,15 +3,25 @@ package loop
 import (
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
 // This file is who runs the iterations. Most are so short that waking a thread for one, and more to write what it has sent,
-// would cost as much as it does. So while they are short, the thread that reads the peers' packets takes the turn after
-// each of its rounds, and runs the errands afterwards. Otherwise the loop's own goroutine takes every turn. See journal/pollers.md.
+// would cost as much as it does. So while they are short, the poller that reads the peers' packets takes the turn after
+// its round, and runs the errands afterwards. With no poller, whoever brings a packet, a sync or a finished job does. While they
+// are long, the loop's own goroutine takes every turn. See journal/wake-ups.md and journal/pollers.md.
 
 // shortIteration is the mean length up to which iterations count as short.
 const shortIteration = 300 * time.Microsecond
+
+func (l *Loop) makeTimers(poller *socket.Poller) {
+	if poller == nil {
+		l.timer = poller.NewTimer(l.nudge)
+	} else {
+		l.timer, l.afterRound = poller.NewTimer(l.lend), poller.NewTimer(l.lend)
+	}
+}
 
 func (l *Loop) run() {
 	ticker := time.NewTicker(host.TickInterval)
@@ -41,14 +51,23 @@ func (l *Loop) nudge() {
 
 // Wake has the loop take its inputs, such as the transactions that have been submitted.
 func (l *Loop) Wake() {
-	if l.short.Load() {
+	if l.afterRound != nil && l.short.Load() {
 		l.afterRound.Reset(0)
 	} else {
 		l.nudge()
 	}
 }
 
-// lend is Wake for the poller's thread.
+// arrived is Wake for a goroutine that can spare the time of an iteration.
+func (l *Loop) arrived() {
+	if l.afterRound != nil {
+		l.Wake()
+	} else {
+		l.lend()
+	}
+}
+
+// lend runs an iteration here, if they are short.
 func (l *Loop) lend() {
 	if !l.short.Load() {
 		l.nudge()

@@ -1,15 +1,25 @@
 package loop
 
 import (
+	"runtime"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 )
 
 // The race detector checks that turns do not overlap. An input that nobody saw to would wait for the next tick.
 func TestInputsAndErrandsAreSeenToWhoeverHasTheTurn(t *testing.T) {
+	t.Run("with no poller", testInputsAndErrands)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	defer func() { socket.Peers, socket.Clients = nil, nil }()
+	socket.StartPollers()
+	t.Run("with pollers", testInputsAndErrands)
+}
+
+func testInputsAndErrands(t *testing.T) {
 	l, _ := serving(t)
 	const lenders, rounds = 4, 400
 	taken, slow := 0, 0
@@ -23,9 +33,9 @@ func TestInputsAndErrandsAreSeenToWhoeverHasTheTurn(t *testing.T) {
 				l.tasks <- func(*host.Host) {
 					taken++
 					l.tasks <- func(*host.Host) { l.config.Errands.Go(errands.Done) }
-					l.lend() // which finds the turn taken
+					l.arrived() // which finds the turn taken
 				}
-				l.lend()
+				l.arrived()
 			}()
 		}
 		if errands.Wait(); time.Since(began) > host.TickInterval*4/5 {

@@ -47,7 +47,7 @@ func (w *workers) run(l *Loop) {
 		case j := <-w.started:
 			j.work()
 			w.finished <- j
-			l.Wake()
+			l.arrived()
 		case <-l.stopped:
 			return
 		}

@@ -73,6 +73,6 @@ func (w *writer) run(l *Loop) {
 		}
 		w.metrics.noteSync(time.Since(began), len(batch.Data))
 		w.synced.Store(true)
-		l.Wake()
+		l.arrived()
 	}
 }
