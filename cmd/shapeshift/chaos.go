@@ -24,6 +24,7 @@ type chaosFlags struct {
 	topologyPath string
 	clusterPath  string
 	readers      bool
+	pieces       bool
 }
 
 func chaosCommand() *cobra.Command {
@@ -62,6 +63,9 @@ func chaosCommand() *cobra.Command {
 	// This leaves no kind of fault untried; one such round took 90,030 requests. It is off because the run then outlasts
 	// --duration. Turn it on for a short run that must cover them all. See journal/chaos-operators.md.
 	flags.BoolVar(&f.run.EachFault, "each-fault", false, "go on until every kind of fault has been used")
+	// It is off because a run then spends much of its time on splits and merges that no store of its size would make. Turn it on
+	// after a change to snapshots, splits or merges. See journal/ranges.md.
+	flags.BoolVar(&f.pieces, "pieces", false, "copy even small groups in pieces, as large ones are (not with --cluster)")
 	flags.BoolVar(&f.readers, "readers", true, "end by checking, in a second small lab, that writes wait for their readers")
 	flags.StringVar(&f.run.Prefix, "prefix", "", "of every key; it must be unused (default chaos-SEED/)")
 	flags.StringVar(&f.run.History, "history", "", "the file to record in (default in the lab's directory)")
@@ -116,7 +120,11 @@ func breakLab(cmd *cobra.Command, f chaosFlags) (err error) {
 		f.run.Faults, f.lab.DiskFaults = slices.DeleteFunc(f.run.Faults, chaos.StrikesDisk), false
 	}
 	f.run.Logger.Info("starting a lab", "seed", f.run.Seed, "dir", f.lab.Dir)
-	lab, err := cluster.Start(cmd.Context(), f.lab)
+	options := f.lab
+	if f.pieces {
+		options.NodeFlags = slices.Concat(chaos.PieceFlags, options.NodeFlags)
+	}
+	lab, err := cluster.Start(cmd.Context(), options)
 	if err != nil {
 		return err
 	}
@@ -131,12 +139,27 @@ func breakLab(cmd *cobra.Command, f chaosFlags) (err error) {
 	if err = errors.Join(err, loadErr); loadErr == nil {
 		err = errors.Join(err, checkHistory(cmd, h))
 	}
+	if f.pieces {
+		err = errors.Join(err, checkPieces(cmd, lab))
+	}
 	if f.readers && cmd.Context().Err() == nil {
 		err = errors.Join(err, checkReaders(cmd, f))
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe seed was %d. The history and the logs are in %s", err, f.run.Seed, f.lab.Dir)
 	}
+	return nil
+}
+
+func checkPieces(cmd *cobra.Command, lab *cluster.Lab) error {
+	pieces, err := chaos.CountPieces(lab)
+	switch {
+	case err != nil:
+		return err
+	case pieces == 0:
+		return errors.New("no group was copied in pieces; run for longer, with faults such as wipe-node")
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "\nAt least %d pieces were split off to be copied.\n", pieces)
 	return nil
 }
 

@@ -132,6 +132,10 @@ func addNodeFlags(f *pflag.FlagSet, c *node.Config) {
 	// journal/bug-chaos-stale-readers.md.
 	f.DurationVar(&c.ReadLag, "read-lag", 0, "start reads this far in the past, as a clock that is behind would (for chaos)")
 	f.Lookup("read-lag").Hidden = true
+	// With a small value, even small groups are copied in pieces. It is off because a benchmark collapsed with pieces of 48 KiB.
+	// Only chaos should turn it on. See journal/ranges.md.
+	f.Int64Var(&c.MinPieceBytes, "min-piece-bytes", 0, "the least that a piece of a large group holds (for chaos)")
+	f.Lookup("min-piece-bytes").Hidden = true
 }
 
 // runNode sends all that the process says through one queue, so that nothing waits for the reader of standard error.

@@ -1,6 +1,6 @@
 // Package knobs holds those bounds and timeouts of the protocol that tests vary.
 //
-// Production always runs with Default, and only `chaos` gives real nodes a ReadLag.
+// Production always runs with Default, and only `chaos` gives real nodes a ReadLag or a MinPieceBytes.
 // A small cluster never fills a window of 256 or a queue of 20,000,
 // so the code behind such a bound would go untested; each seed of the simulation draws its own small
 // values instead (lab/sim/knobs.go). No value here may bear on safety: a bad one costs time, never a

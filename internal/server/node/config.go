@@ -70,6 +70,8 @@ type Config struct {
 	NoQueueTerms, NoMerging bool
 	// ReadLag is the knob of that name. It gives up the order between unrelated keys, and is only for checking the rest.
 	ReadLag time.Duration
+	// MinPieceBytes is the knob of that name, if it is above zero.
+	MinPieceBytes int64
 
 	Logger *slog.Logger
 	Log    *logging.Log // the queue behind Logger, if it has one
