@@ -96,6 +96,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [retries](retries.md) | A request that is only queued is not sent again; over a slow link it waits at its origin; a lagging site goes straight to the leader. |
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
 | [snapshot-rate](snapshot-rate.md) | Snapshots are paced only on a node that is short of CPU or disk. |
+| [moving-bytes](moving-bytes.md) | What held back loads, restores and rebuilds: five windows, cells that were dealt again, and TCP taken for a full link. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; nodes that are slow, flapping or partly cut off count as degraded, and are routed around. |
 
@@ -144,6 +145,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [carried-resolves](carried-resolves.md) | A commit's resolve rides in the leader's next entry, which halves a batch's entries and barely moves the CPU; no scan grows with a group. |
 | [reads-past-the-site](reads-past-the-site.md) | A get goes straight to the reader that the site's replica has just used. |
 | [store-tuning](store-tuning.md) | Fewer sweeps and compactions take a third off a put; checkpoints count rows, and history expires across restarts. |
+| [garbage](garbage.md) | A store tolerates 3% of garbage, and what it has lately overwritten. |
 | [night-with-few-logs](night-with-few-logs.md) | The whole benchmark against 1b7a7205: no quicker, and its night can collapse. What to try next. |
 | [cost-of-moves](cost-of-moves.md) | The night's collapse was snapshots that cost four times their bytes. An import now writes its values once. |
 | [values-in-the-log](values-in-the-log.md) | Under heavy writes the store borrows the log's segments, and a value is written once. |

@@ -43,3 +43,21 @@ Scaled from 20,000 rows of 1 kB to 100 GB, beside the 896 MiB of blocks that a 1
 | **imported, with 32 KiB blocks** | 366 |
 
 A node that has just been rebuilt has only imported tables. A cold get there now reads one block of 32 KiB; what that costs was not measured.
+
+## A node of 23.5 GB
+
+A lone node held 470,000 shipments and as many documents, in a memory cgroup of 4.7 GB with `--memory-mib 2240`, on the real disk. It was given a twentieth of the cluster's day and night, which is 5,000 and 2,700 operations a second.
+The node that fits had a fiftieth of the rows. They took turns, and the large one's files were dropped from the page cache before each run. Other work shared the disk. Means in ms:
+
+| | the first 10 s | day | night | restart after a kill, with nothing cached, s |
+| --- | --- | --- | --- | --- |
+| 23.5 GB | 8.64, 5.13 | 0.32, 0.33 | 0.93, 0.92 | 1.4, 1.4 |
+| the same, after 90 s | | 0.29 | 0.89 | 2.0 |
+| 0.5 GB | 0.22, 0.24 | 3.27, 0.70 | 1.09, 0.89 | |
+
+The small node's days each had a stall of 0.2 to 0.7 s, which we put down to the disk's other users. Against its undisturbed first 10 s, the large node's day is 1.4 times as slow after 10 s and 1.26 after 90, which is 0.06 ms. Its night is no slower.
+
+That shows less than was asked. The shipments fit in the cache, as a node's share of them would, so only documents miss for good. In two minutes the cgroup reached 2.6 GB, and never had to evict. An hour of night was not run.
+All three cold starts had requests of 0.3 to 0.5 s before their caches were warm, which were not traced.
+
+The load itself went at 340 MB/s, for about 6 s of CPU a GB.

@@ -120,3 +120,8 @@ The first minute is no better, since each group must regret a switch of its own.
 - Thousands of separate logs are as slow as they were. They now come only from splits by hand, `--no-merging`, a restore, or an upgrade, until those have merged.
 
 **In the history.** Merging any neighbours as soon as their traffic is alike is 1b31dc98. It lost, and bb3a7dd7 took it out.
+
+## Pieces in chaos
+
+The groups of `chaos` hold kilobytes, so none was ever copied in pieces. Filling them would have put the pieces' bounds among keys that nobody checks. `chaos --pieces` instead lowers the ranges and the least piece to 4 KiB.
+In one minute on ten nodes, with a kill, a wipe and two retirements, at least 17 pieces were split off and every promise was kept. CI does not run it.
