@@ -14,6 +14,8 @@ const (
 	separateBytes = 256
 	// A smaller ingested table is not worth rewriting its neighbours' values for.
 	minInlineBytes = 1 << 20
+	// Nor is any table, if those lie in more blob files than this. So many flushes are about half of a disk's reserve.
+	mostNeighbours = 8
 )
 
 // A separation decides which compactions move values to new blob files.
@@ -21,10 +23,16 @@ const (
 // An ingested table holds its values itself, and Pebble leaves them so wherever they meet rows that
 // are separated already. Every later compaction would then copy them, and every lookup step over
 // them. So the first compaction of such a table is made to separate all that it reads.
+//
+// That copies its neighbours' values too, and their old files stay until they are rewritten. So it is done only where
+// those are few, and the disk is not short of room.
 type separation struct {
-	mixed  atomic.Int32           // the compactions under way that read an ingested table, or copy the window's values
+	// These count the compactions under way: that copy the window's values, that have too many neighbours, and the others that
+	// read an ingested table.
+	erasing, wide, mixed atomic.Int32
+
 	window atomic.Pointer[window] // nil unless a table is being rewritten
-	jobs   sync.Map               // the IDs of the mixed compactions
+	jobs   sync.Map               // by its ID, the count that a compaction is in
 	frugal *atomic.Bool
 	slack  *slack
 
@@ -50,16 +58,38 @@ func (s *separation) holdsValues(t pebble.TableInfo) bool {
 }
 
 func (s *separation) compactionBegan(c pebble.CompactionInfo) {
-	if reads(c, s.holdsValues) || s.window.Load().copiesValuesOf(c) {
-		s.jobs.Store(c.JobID, nil)
-		s.mixed.Add(1)
+	var count *atomic.Int32
+	switch {
+	case s.window.Load().copiesValuesOf(c):
+		count = &s.erasing
+	case blobFilesOf(c) > mostNeighbours:
+		count = &s.wide
+	case reads(c, s.holdsValues):
+		count = &s.mixed
+	default:
+		return
 	}
+	s.jobs.Store(c.JobID, count)
+	count.Add(1)
 }
 
 func (s *separation) compactionEnded(c pebble.CompactionInfo) {
-	if _, was := s.jobs.LoadAndDelete(c.JobID); was {
-		s.mixed.Add(-1)
+	if count, was := s.jobs.LoadAndDelete(c.JobID); was {
+		count.(*atomic.Int32).Add(-1)
 	}
+}
+
+// blobFilesOf returns how many blob files a compaction's tables refer to.
+func blobFilesOf(c pebble.CompactionInfo) int {
+	files := make(map[uint64]bool)
+	for _, level := range c.Input {
+		for _, table := range level.Tables {
+			for _, id := range table.GetBlobReferenceFiles() {
+				files[uint64(id)] = true
+			}
+		}
+	}
+	return len(files)
 }
 
 // ingested goes by sequence numbers: all the rows of an ingested table have the same one, and the last level's have none.
@@ -73,8 +103,8 @@ func reads(c pebble.CompactionInfo, matches func(pebble.TableInfo) bool) bool {
 	})
 }
 
-// policy is asked for by each compaction just after it has begun. One that begins beside a mixed one
-// gets the same answer, which costs only time.
+// policy is asked for by each compaction just after it has begun. It cannot tell which is asking, so
+// nothing is separated beside a wide one.
 func (s *separation) policy() pebble.ValueSeparationPolicy {
 	p := pebble.ValueSeparationPolicy{
 		Enabled:               true,
@@ -86,7 +116,8 @@ func (s *separation) policy() pebble.ValueSeparationPolicy {
 	if s.frugal.Load() {
 		p.TargetGarbageRatio = 0.02
 	}
-	if s.mixed.Load() > 0 {
+	affordable := s.wide.Load() == 0 && !s.frugal.Load()
+	if s.erasing.Load() > 0 || s.mixed.Load() > 0 && affordable {
 		p.MaxBlobReferenceDepth = 0
 	}
 	return p
