@@ -96,7 +96,7 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [retries](retries.md) | A request that is only queued is not sent again; over a slow link it waits at its origin; a lagging site goes straight to the leader. |
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
 | [snapshot-rate](snapshot-rate.md) | Snapshots are paced only on a node that is short of CPU or disk. |
-| [moving-bytes](moving-bytes.md) | What held back loads, restores and rebuilds: five windows, cells that were dealt again, and TCP taken for a full link. |
+| [moving-bytes](moving-bytes.md) | What held back loads, restores and rebuilds: their windows, cells that were dealt again, and TCP taken for a full link. |
 | [cut-links](cut-links.md) | Packets go round a cut link through a third node, so the protocol need not know of one. |
 | [ailing](ailing.md) | A node judges its own disk; nodes that are slow, flapping or partly cut off count as degraded, and are routed around. |
 

@@ -1,7 +1,7 @@
 # Bounding garbage
 
 **Summary.** Blob files could be 30% garbage and borrowed segments half, whatever had left it. A store now tolerates 3%, and as much again as it has overwritten in the last half hour. A node with 23.5 GB took 1.04 bytes of disk for each.
-**A store that is all being overwritten still takes more than 1.15,** on purpose.
+**A store that is all being overwritten still takes more than 1.15,** on purpose. **So did most of 40 machines,** before the last change below.
 
 ## The problem
 
@@ -36,8 +36,18 @@ One run each, in MB unless a row says otherwise.
 
 The last two are mostly the log's 330 MiB and the floor of 256, which do not grow with the data. The old rule was not run beside these. In `TestTheValuesOfAGroupThatHasLeftAreRemoved` it leaves 1.25.
 
+## Forty machines filled two disks
+
+A rehearsal with 16 GB on each of 40 machines ended its load at 1.1 to 1.5 times the data, with 1.33 the median. During a repair two nodes ran out of room and stopped, one of them using its reserve of 2 GiB in 6 s. Both started again unaided.
+Their file systems were ten times as large as what could be had of them, so the segments' budget and the floors were far too large.
+
+No paced copying is that fast. But the first compaction of an ingested table was made to copy every value that its other tables referred to, and their old files stay until they are rewritten. It now does so only if those lie in at most eight files, and never on a full disk.
+Otherwise the snapshot's values stay in tables, where each later compaction copies them.
+
+**That cause is inferred.** `TestASnapshotHasItsNeighboursValuesCopiedOnlyIfThatIsCheap` shows the copying. A drain of 1.5 GB onto a node with as much peaked at 3,513 MiB before and 3,309 after, which is too small to show it. The rehearsal was not repeated.
+
 ## What is left
 
 - A restart forgets the count, so a store that was being overwritten then copies its way down to 3% once.
 - With more than about 5% of its data overwritten in each half hour, a store can pass 1.15. Harbourline's night overwrites about 4%.
-- A snapshot's values beyond the segments' budget, and a restore's, are ingested in tables. Their first compaction copies their neighbours' values too.
+- The floors go by the size of the file system, or by `--max-disk-mib`. Set that where most of the disk belongs to others.
