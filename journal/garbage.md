@@ -46,6 +46,8 @@ Otherwise the snapshot's values stay in tables, where each later compaction copi
 
 **That cause is inferred.** `TestASnapshotHasItsNeighboursValuesCopiedOnlyIfThatIsCheap` shows the copying. A drain of 1.5 GB onto a node with as much peaked at 3,513 MiB before and 3,309 after, which is too small to show it. The rehearsal was not repeated.
 
+A lone node with 2.3 GiB of borrowed segments was also loaded until its ext4 disk refused puts. Copying them took 600 MiB of the reserve, and then gave that back. With the rest of the disk filled and the node killed, it started again and served reads. That was by hand, and is no test.
+
 ## What is left
 
 - A restart forgets the count, so a store that was being overwritten then copies its way down to 3% once.
