@@ -3,7 +3,7 @@
 **Summary.** Loads, restores and rebuilds across five regions each waited for round trips, behind a different window. A restore now loads 330 MB/s, where it did 90, and an ocean's rebuild goes twice as fast.
 **Loads missed their aims of 300 MB/s of documents and 150 of rows,** over a whole run of 20 s: they took 217 to 244, and 133 to 144. A rebuild under the full day went at 280, against an aim of 400.
 
-Every figure is one run, with files in memory. Five copies of 300 MB/s do not fit one disk. "Six cores" were shared by the nodes, the lab and the client, while other work shared the machine.
+Every figure is one run, with files in memory unless it says otherwise. Five copies of 300 MB/s do not fit one disk. "Six cores" were shared by the nodes, the lab and the client, while other work shared the machine.
 
 ## What each change gains
 
@@ -35,6 +35,8 @@ A restore spends 11 of its 17 s before and after the loading, most of that in pl
 
 Under the day's 100,000 operations a second, a wiped node was sent 1.3 GiB at about 280 MB/s. No request failed, and the longest took 1.1 s. That is too little data to show a steady rate.
 
+On the real disk, five nodes on six cores loaded 2 GB of documents at 161 MB/s. That is short enough for their values to stay in the log.
+
 On six cores the limit is CPU: 4 s a GB for each copy of a document, and 13 for rows. A third of the first is system calls, and a quarter copying.
 
 ## TCP taken for a full link
@@ -59,4 +61,3 @@ The real cap was learned after 10 s, against 7, with a deep buffer. With a shall
 - A pressed node still sends and stores snapshots at 64 MiB/s.
 - A file is restored through one node, whose 16 calls allow about 330 MB/s over 150 ms.
 - One connection carries each lane, so without larger buffers two nodes exchange about 20 MB/s across an ocean.
-- Five copies on a real disk were not timed: that run was cut short.
