@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -48,6 +49,7 @@ type nodeLoad struct {
 	busy        float64       // the share of the time that the loop is working, averaged as the work is
 	steadyWork  float64       // the total work when it last changed
 	changed     clock.Instant // when it last changed
+	writing     clock.Instant // since when its work has been mostly writes, apart from bulk loads; zero if it is not
 }
 
 // replicaLoad is what one replica asks of its node.
@@ -90,7 +92,7 @@ func (n *nodeLoad) measure(moving bool) {
 	keep := math.Exp(-seconds / loadWindow.Seconds())
 	n.measured, n.total, n.leadingWork, n.unsized = now, place.Load{}, 0, 0
 	n.busy = keep*n.busy + (1-keep)*n.view.Busy()
-	weight := n.weight()
+	weight, writes := n.weight(), 0.0
 	for _, r := range n.replicas {
 		if r.unsized = r.unsized && !r.Measured(); r.unsized {
 			n.unsized++
@@ -112,10 +114,23 @@ func (n *nodeLoad) measure(moving bool) {
 			n.total.Loading++
 		}
 		n.total, n.leadingWork = n.total.Plus(1, r.load), n.leadingWork+r.leading.Work
+		if !r.growing() {
+			writes += weight * entryWork * r.entryRate
+		}
+	}
+	if n.writing = cmp.Or(n.writing, now); writes <= max(significantWork, (n.total.Work-n.leadingWork)/2) {
+		n.writing = 0
 	}
 	if math.Abs(n.total.Work-n.steadyWork) > workChange*n.steadyWork && !moving {
 		n.steadyWork, n.changed = n.total.Work, now
 	}
+}
+
+// swelling reports whether the node has lately come to do mostly writes. Its disk then has least to spare, and its replicas'
+// sizes are mostly history that is still building up. See journal/cost-of-moves.md.
+func (n *nodeLoad) swelling() bool {
+	const settlesIn = 5 * time.Minute
+	return n.writing != 0 && n.view.Clock.Since(n.writing) < settlesIn
 }
 
 // sizing reports whether the node has yet to learn how much it holds. That takes minutes after a restart, since it measures

@@ -175,7 +175,7 @@ func (s *shedder) choose(n *neighbourhood, except []plan.GroupID) []place.Offloa
 	offloads := s.view.Places.Shed(place.Donor{
 		Node: s.view.Self, Load: n.own, Disk: s.load.disk.After(n.own.Bytes - s.load.total.Bytes),
 		Budget: n.budget, Shedding: s.moving() || n.urgent,
-		Busy: s.view.Busy() > 0.5, Steady: s.view.Clock.Since(s.load.changed),
+		Busy: s.view.Busy() > 0.5 || s.load.swelling(), Steady: s.view.Clock.Since(s.load.changed),
 		Candidates: func() (candidates []place.Candidate) {
 			candidates, unsettled = s.candidates(except)
 			return candidates
