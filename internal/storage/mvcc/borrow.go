@@ -74,6 +74,8 @@ type borrowed struct {
 	epoch   atomic.Pointer[epoch]
 	// changed is a guess at the bytes that have become garbage since the last pass. It only says when to make the next.
 	changed atomic.Int64
+	cleared atomic.Bool  // some span has been, since the last pass
+	offered atomic.Int64 // the bytes of the batches that it has taken since Tidy last looked
 
 	lastSpooled atomic.Uint64 // the highest number that an import's segment has had
 	spooled     atomic.Int64  // the bytes in the spools of the imports that are under way
@@ -123,6 +125,15 @@ func (b *borrowed) init(s *Store, o Options) {
 
 // ample is the part of the budget within which no value is copied to make room.
 func (b *borrowed) ample() int64 { return b.budget / 4 * 3 }
+
+// spareRoom returns how much of the disk's free room may be taken by a copy, or by segments that may have to be copied.
+func (b *borrowed) spareRoom() int64 {
+	usage, err := b.fs.GetDiskUsage(b.health.dir)
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes / 4)
+}
 
 func (b *borrowed) path(name string) string { return b.fs.PathJoin(b.dir, name) }
 
@@ -239,6 +250,7 @@ func (b *borrowed) Offer(path string, offset int64, batch []byte) bool {
 	if !open {
 		return false
 	}
+	b.offered.Add(int64(len(batch)))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	kv.FindValues(batch, separateBytes, func(at int, value []byte, sum kv.Sum) {

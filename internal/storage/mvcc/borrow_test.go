@@ -155,16 +155,15 @@ func TestTheLastValuesOfASegmentAreCopiedBeforeItGoes(t *testing.T) {
 	same(t, "keys after a loss of power", after.check(after), 5)
 }
 
-func TestAMoveMakesNoPassDueUntilTheLogStopsLending(t *testing.T) {
+func TestAMoveMakesNoPassDueUntilHeavyWritesEnd(t *testing.T) {
 	l := newLending(t)
-	l.put(numbered(0, 100)...)
+	l.put(numbered(0, 1000)...)
 	must(t, l.log.Write(wal.Batch{Rotate: true}))
 	l.put("open")
 	must(t, l.log.Write(wal.Batch{Retire: true}))
 	must(t, l.Save(Change{Clear: []keys.Span{keys.Prefix("key")}}))
 	must(t, l.Tidy(t.Context()))
 	same(t, "segments meanwhile", len(l.borrowed.all()), 2)
-	l.checkpoint()
 	must(t, l.Tidy(t.Context()))
 	same(t, "segments and keys afterwards", []int{len(l.borrowed.all()), l.check(l)}, []int{1, 1})
 }

@@ -3,7 +3,6 @@ package mvcc
 import (
 	"cmp"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,6 +18,8 @@ const (
 	firstSpooled = 1 << 63
 	// Each segment keeps a file open, so no import adds one to so many.
 	mostSegments = 256
+	// A segment's values are copied all at once, for which any disk that is not full must have room.
+	mostSpooled = 448 << 20
 )
 
 // A spool is the segment that an import is writing. The store does not know of it until it is adopted. A crash before the
@@ -35,14 +36,15 @@ type spool struct {
 func (s *Store) newSpool() *spool {
 	b, p := &s.borrowed, &spool{store: s}
 	if len(b.all()) < mostSegments {
-		p.room = min(b.ample()-b.bytes(), math.MaxUint32)
+		p.room = min(b.ample(), b.spareRoom()) - b.bytes()
 	}
 	return p
 }
 
 // takes reports whether there is room for so many more bytes.
 func (p *spool) takes(bytes int) bool {
-	return !p.store.frugal.Load() && p.store.borrowed.spooled.Load()+int64(bytes) <= p.room
+	fits := p.length+int64(bytes) <= mostSpooled
+	return fits && !p.store.frugal.Load() && p.store.borrowed.spooled.Load()+int64(bytes) <= p.room
 }
 
 // add returns what Pebble should have for a version's value: its place in the spool, or else itself.

@@ -2,7 +2,10 @@ package mvcc
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/durable"
@@ -78,4 +81,52 @@ func TestAnImportBeyondTheBudgetGivesPebbleTheRest(t *testing.T) {
 		t.Errorf("it has %d bytes of segments", bytes)
 	}
 	same(t, "keys", l.check(l), 1000)
+}
+
+// A crampedDisk is large, but has only so much free.
+type crampedDisk struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (d *crampedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.free.Load(), TotalBytes: 1 << 40}, nil
+}
+
+func TestSegmentsAreMadeAndCopiedOnlyWithinTheFreeRoom(t *testing.T) {
+	disk := &crampedDisk{FS: vfs.NewMem()}
+	disk.free.Store(2 << 20)
+	l := openLending(t, disk, "data", true)
+	l.install(1000)
+	if bytes := l.borrowed.bytes(); bytes > 512<<10 || bytes == 0 {
+		t.Errorf("it has %d bytes of segments", bytes)
+	}
+	l.SetFrugal(true)
+	disk.free.Store(1 << 30)
+	must(t, l.Tidy(t.Context()))
+	same(t, "files, while a copy would free nothing", len(l.files()), 1)
+
+	must(t, l.Save(Change{Clear: []keys.Span{keys.Prefix("key10")}}))
+	disk.free.Store(400 << 10)
+	must(t, l.Tidy(t.Context()))
+	same(t, "files, while there is no room for a copy", len(l.files()), 1)
+	disk.free.Store(2 << 20)
+	must(t, l.Tidy(t.Context()))
+	same(t, "files and keys", []int{len(l.files()), l.check(l)}, []int{0, 900})
+}
+
+func TestNoMoreIsCopiedWhileAViewKeepsWhatWasCopiedLast(t *testing.T) {
+	l := newLending(t)
+	view := l.View()
+	for _, key := range []string{"a", "b"} {
+		l.SetFrugal(false)
+		l.put(key)
+		l.checkpoint()
+		l.SetFrugal(true)
+		must(t, l.Tidy(t.Context()))
+	}
+	same(t, "the state of the second segment", l.borrowed.all()[1].state, segmentClosed)
+	view.Close()
+	must(t, l.Tidy(t.Context()))
+	same(t, "files and keys", []int{len(l.files()), l.check(l)}, []int{0, 2})
 }

@@ -17,6 +17,9 @@ const (
 	borrowFor = time.Hour
 	// A pass rests for restFactor times as long as it works, and copies at most copyPace bytes a second.
 	restFactor, copyPace = 3, 32 << 20
+	// While the log offers heavyOffers bytes between two calls of Tidy, and the disk has room, a replica that comes or goes
+	// makes no pass due.
+	heavyOffers = 1 << 20
 	// muchChanged is enough to make a pass due, whatever the store has borrowed.
 	muchChanged = math.MaxInt64 / 1024
 )
@@ -66,6 +69,10 @@ func (s *Store) tidy(ctx context.Context, unwanted []*segment) error {
 	b.tidying.Lock()
 	defer b.tidying.Unlock()
 	return s.interruptible(ctx, func(ctx context.Context) error {
+		// While readers keep the segments that were last emptied, more copies would only take more room.
+		if err := b.giveUp(); err != nil || len(b.ended) > 0 {
+			return err
+		}
 		if closed := b.due(unwanted); len(closed) > 0 {
 			if err := s.empty(ctx, closed); err != nil {
 				return err
@@ -77,11 +84,12 @@ func (s *Store) tidy(ctx context.Context, unwanted []*segment) error {
 
 // due returns the closed segments, oldest first, if a pass may be worth its cost.
 func (b *borrowed) due(unwanted []*segment) (closed []*tally) {
-	all := b.all()
+	all, roomy := b.all(), b.spareRoom() > b.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var total int64
-	pressing := b.frugal.Load()
+	busy := b.offered.Swap(0) >= heavyOffers
+	pressing := b.frugal.Load() || b.cleared.Load() && !(busy && roomy)
 	for _, s := range all {
 		if s.state == segmentClosed {
 			old := !s.written.IsZero() && time.Since(s.written) > borrowFor
@@ -93,6 +101,7 @@ func (b *borrowed) due(unwanted []*segment) (closed []*tally) {
 		return nil
 	}
 	b.changed.Store(0)
+	b.cleared.Store(false)
 	return closed
 }
 
@@ -139,8 +148,8 @@ func (s *Store) empty(ctx context.Context, closed []*tally) error {
 }
 
 // choose marks the segments whose values should be copied, and reports whether there are any. Those that are left then have
-// no more garbage than their slack, and a frugal store leaves none. It leaves some for next time if there is much to copy, since a
-// copy takes room until its original has gone.
+// no more garbage than their slack, and a frugal store leaves only those of imports that have next to none. It leaves some for next
+// time if there is much to copy, since a copy takes room until its original has gone.
 func (s *Store) choose(closed []*tally) bool {
 	var size, live, copied int64
 	left := slices.DeleteFunc(slices.Clone(closed), func(t *tally) bool { return t.rows == 0 })
@@ -150,10 +159,12 @@ func (s *Store) choose(closed []*tally) bool {
 	frugal, most := s.frugal.Load(), 4*s.tuning.levelBytes
 	if frugal {
 		most = s.tuning.levelBytes
+		left = slices.DeleteFunc(left, func(t *tally) bool { return t.number >= firstSpooled && t.live > t.size/16*15 })
 	}
+	room := s.borrowed.spareRoom()
 	takeIf := func(wanted func(*tally) bool) {
 		for _, t := range left {
-			if !t.copying && copied < most && wanted(t) {
+			if !t.copying && copied < most && copied+t.live <= room && wanted(t) {
 				t.copying, size, live, copied = true, size-t.size, live-t.live, copied+t.live
 			}
 		}
