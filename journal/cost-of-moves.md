@@ -50,10 +50,35 @@ Tables with no large values no longer force a separation at all. Pebble 2.1.7 ca
 **Fewer early merges.** Halves that were cut for load were merged again once alike, if the one that moved had up to 48 MiB of live rows. With its history that was up to 196 MB, in each of five sites. The limit is now 16 MiB with the history, until the boundary is ten minutes old.
 That halves the night's snapshots. **A gain in latency is not shown by itself.**
 
+**No moves that can wait, while history builds up.** A node under half busy evened out its bytes at night, with large idle replicas. Other replicas' history had made it look heavy, and one group of 169 MB moved in three sites within a minute.
+For five minutes after writes become most of its work, a node now counts as busy (`rebalance/load.go`). It still sheds work, and still gives bytes away if its disk is cramped. So a gap in bytes may last five minutes longer.
+These runs took turns on the slower machine, with 30, 40 and 80 s and no limit. Both builds had the other changes. The five minutes then began again with each change of the node's work, which no run this short can tell apart.
+
+| | without | with |
+| --- | --- | --- |
+| night, ms | 107, 97, 160 | 111, **88**, **87** |
+| failed | 0, 0, 3,548 | 0, 0, 0 |
+| snapshots at night, GB | 1.2, 1.8, 2.5 | 0.3, 0.6, 0.6 |
+| withheld | 41, 17, 65 | **463**, 39, 33 |
+
 **A patient window.** Any sync of over 100 ms that seemed due to its bytes held writes to a mean of 450 ms. Now they must first have taken a second. In the simulation, disks that come to take 300 ms under load have nothing refused.
 The price is a worse start to a true overload: in its first 12 s, accepted writes take 2.9 s where they took 2.2, and twice as many time out if the clients wait only 1.5 s.
 
-**No pass for a move.** Each replica that came or went made a pass over all rows due, which took 2% of the nodes' CPU at night, by a profile. Under heavy writes it now waits. That was not timed by itself.
+**No pass for a move.** Each replica that came or went made a pass over all rows due, which took 2% of the nodes' CPU at night, by a profile. It now waits until heavy writes end. That was not timed by itself.
+
+## A disk that fills
+
+The first version ran two of forty disks out of room, in a rehearsal of a large load. Their file systems were ten times the size of what could be had, so one held 9.4 GB of imports' segments. Once nearly full, the store went on copying
+those to Pebble, which is meant to free their garbage, and they had none. That cause is inferred from the files and the code, and the rehearsal was not run again.
+
+- Imports make segments only while all segments are under a quarter of the free room, and none of over 448 MiB.
+- A round copies at most a quarter of the free room, and the next waits until its originals have gone. A long view could keep them.
+- A full disk leaves an import's segment alone unless a sixteenth of it is garbage.
+
+A lone node filled a real ext4 of 33 GiB that had 3.7 free, with values of 256 KiB that stayed in the log's segments. It refused puts at its reserve of 2 GiB, and kept 1.5 GiB free while it emptied segments, by samples 4 s apart. After half of the keys
+were deleted it took puts again in 24 s. After `kill -9` every other key was right. That is one run, and no test.
+
+With borrowing forced on, the test of a 96 MiB quota still fails, because the node is left with 63 MiB where it expects 48. We take that for the garbage that segments may keep once the disk is no longer full. No node so small borrows.
 
 ## The roofline
 
@@ -85,6 +110,6 @@ So the most to gain is half a core of 27, and 0.4 ms of a write. Filling files i
 
 ## What is left
 
-- At 340 MB/s, a short night refused 268,000 writes, and 302,000 with segments for imports alone. Moves that could wait still begin on a full disk.
-- A whole day on the slower machine took 27.0 ms and wrote 91 GB, before the change to merges. Its night moved 9 GB, and took 100 to 180 ms until that ended, and 90 afterwards.
+- At 340 MB/s, a short night refused 268,000 writes, and 302,000 with segments for imports alone. That was before moves were put off, and the controller still does not look at the disk's queue.
+- A whole day on the slower machine took 27.0 ms and wrote 91 GB, before the changes to merges and moves. Its night moved 9 GB, and took 100 to 180 ms until that ended, and 90 afterwards.
 - `long-night.yaml` wrote 86 GB against a target of 75, with "late" at 115 ms on the slower machine. On the quicker, cut by 20 s, it wrote as much, and "late" took 80 to 90 ms against a target of 88.

@@ -73,8 +73,8 @@ Keeping the segments two thirds full, and not half, took 3.5 times the live rows
 ## What is left
 
 - The full long night was not run. At these rates it would write about 80 GB, against a target of 75 and a floor of 45. Calm stretches took 100 to 115 ms, against a target of 88.
-- A snapshot's values are still written to tables, and then again to blob files. Moves at dusk add about 200 MB/s, just when the disk has least to spare. That is inferred from the disk's counter.
-- No test fills a disk that is large enough to have borrowed segments.
+- A snapshot's values were still written several times, which [has since been measured and mended](cost-of-moves.md).
+- No test fills a disk that is large enough to have borrowed segments. It was [done once by hand](cost-of-moves.md#a-disk-that-fills).
 - A pass reads every row, even in a store whose rows are mostly small or old. It takes at most a quarter of a core.
 - A scan or a snapshot of values in segments that have left the page cache reads the disk once for each. That was not measured, nor was the sync of a growing file on a file system with a journal.
 - `chaos` writes too little to have segments borrowed.
