@@ -215,4 +215,5 @@ If you read three, read [single-log](single-log.md), [switching-rule](switching-
 | [scale](scale.md) | What many nodes, many groups and large data cost, and what broke. |
 | [night-after-cheaper-moves](night-after-cheaper-moves.md) | The whole day against 1b7a7205, once moves no longer fill the disk: every run. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, phase by phase, and what holds the nodes back. |
+| [rehearsals](rehearsals.md) | 640 GB on 40 machines, what broke, and the recipe for 2 TB. |
 | [real-size](real-size.md) | The full rate on 100 machines with 15,000 groups, and three times the rate on 15. |

@@ -2,6 +2,7 @@
 
 **Summary.** On one machine the main job's mean is **23.2 ms, which is 1.2 times the limit** of these protocols and 2.1 times that of any. Of each ms, 0.83 is distance.
 Of the 2.4 ms that the machine adds, 1.95 come at night, and 0.8 of that in the twenty seconds after dusk.
+**Fifteen machines of 8 cores do not hold twice the rate,** and losing Rotterdam at night failed nothing elsewhere but held requests for 3.9 s. Their hosts were crowded.
 
 To repeat a table, run `shapeshift bench workloads/harbourline.yaml`, and read "where the time goes" in [its report](../docs/bench.md#reading-the-report).
 
@@ -43,7 +44,7 @@ The simulation is `TestPlay` at 0.03 of the rate and rows, with one node a site.
 
 **Why the last were last.**
 
-- **Singapore is last because it is far.** At night every group is led from Rotterdam, 150 ms away. The simulation gives it 123 ms, and the machine adds 15, against 7 or 8 in Rotterdam, Genoa and Newark.
+- **Singapore is last because it is far.** At night the written groups are led from Rotterdam, 150 ms away. The simulation gives it 123 ms, and the machine adds 15, against 7 or 8 in Rotterdam, Genoa and Newark.
 - **Rotterdam's nodes are busiest because they have more work.** They lead the night's groups, and send each entry to four sites. No store stalled, and no node was slow by itself.
 - **The slowest 1% are writes, and nearly all their time is distance.** By day a put waits for the farthest reader, 150 ms.
 - **Dusk costs 0.8 ms.** Seconds 170 to 190 have a mean of 100 ms, against 78 simulated. The first 40 s of the night have 39 switches, and 56 snapshots of 3.9 GB that move replicas between the nodes of a site.
@@ -59,3 +60,51 @@ At night this machine has a fifth of its cores idle and its disk full, so it can
 2. **Does losing Rotterdam at night,** at the full rate, fail nothing elsewhere and hold no key for 2 s?
 3. **Do 40 machines hold 16 GB each,** of values that do not compress, through a destroyed machine and a site that is cut off? That is 640 GB, and this machine has 70.
 4. **Do 380 nodes form a cluster?** This machine lacks the cores for their heartbeats.
+
+[The rehearsals](rehearsals.md) answer the last two. All these runs took 307 core-hours.
+
+## Fifteen machines of 8 cores
+
+023b18e1, on a new store each time, with a generator of 6 cores in each site, and [the same tunnel](real-size.md#method) as before. Each column is one shortened run, and no answer was wrong.
+**The hosts withheld up to half of some machines' time,** and not always the same machines', so these figures are worse than the earlier ones and cannot be compared with them. The limits are as above, plus about 5 ms for the tunnel.
+
+| rate; length | 1; 0.6 | 2; 0.3 | 3; 0.6 |
+| --- | --- | --- | --- |
+| **mean, ms** | **52** | **249** | **1,241** |
+| typical request; slowest 1% | 8.5; 586 | 10; 4,293 | 13; 10,000 |
+| day; closure; night; morning | 18; 25; **167**; 25 | 24; 27; **719**; 669 | 22; 620; **3,873**; 1,585 |
+| failed: in all; of the night | 0 | 161,928; 2.9% | 1,571,811; 14.5% |
+| CPU, µs an operation | 211 | 138 | 108 |
+| *at night:* mean of the median site; of the last | 154; 229 | 677; 1,369 | 4,234; 8,661 |
+| computing, cores | 1.2, 1.6, 1.6 | 1.8, 2.2, 2.2 | 2.1, 2.5, 2.5 |
+| in the kernel, cores | 0.7, 0.7, 0.8 | 0.7, 0.8, 0.8 | 0.7, 0.7, 0.7 |
+| threads waiting for a core | 0.8, 1.4, 1.6 | 1.0, 1.6, 1.6 | 1.3, 1.8, 1.9 |
+| withheld by the host, % | 10, 38, 46 | 8, 26, 39 | 7, 30, 57 |
+| loop busy, % | 71, 91, 92 | 92, 97, 97 | 97, 99, 99 |
+| a packet waits for the loop, ms | 0.7, 7, 31 | 9, 25, 42 | 22, 61, 103 |
+| one sync, ms | 1.3, 4.1, 6.3 | 1.7, 4.0, 6.7 | 2.5, 6.2, 24 |
+| sent to other sites, MB/s | 8, 58, 65 | 17, 95, 110 | 34, 95, 98 |
+
+**The last were on slower machines.** At the plain rate the longest queue was on a leader that lost 46% of its time, and at three times on a follower that lost 57%. That site failed first, and already in the closure.
+But machines that lost 2% also had queues of 25 to 67 ms at three times the rate, so calm hosts would not have met the aim.
+
+**Losing Rotterdam.** It was cut off for 22 s, after 45 s of night at the full rate. The other sites failed nothing, and every written row was read back. Their slowest requests took **2.0 to 3.9 s**, where the aim is 2; the second before, they took 0.5 to 1.2.
+Some took over 2 s in each of the four seconds after the cut, and one took 2.3 s around the healing. The cause was not traced.
+
+## What limits a node of 8 cores
+
+One node in each of five sites, at the plain rate, has the load of fifteen at three times. That was run five times, on builds from d54c8792 to 85cb2f74. Two runs lost over half of a machine, and show nothing.
+
+- **Following costs four fifths of what leading does.** In the calmest run a node that led little used 3.2 cores, and the busiest leaders 4.0, of which about 0.4 was an experiment's spinning. The tunnel and the kernel took about 1.3 more. So spreading leaders gains little, and they did spread over three sites.
+- **The loop is full at half of the machine.** A third of its time is not forked. Inputs take 0.38 of it, of which the longest task is 0.22, and applying takes 0.29, of which the longest is 0.23. So unlimited threads could add about a third.
+- **Calm stretches took 113 to 140 ms,** but the steady night took 246, because leaders drifted back to Rotterdam until it was saturated again. `shapeshift_loop_load` supposes that more threads would shorten a step in proportion, so a full loop seems to have room.
+
+| tried, none kept | result |
+| --- | --- |
+| helpers that spin for 0.4 ms between steps | They start in 10 to 70 µs, not 150 to 300. The steps took as long, and their tasks a fifth more CPU. |
+| the longest task first | no change |
+| three times the threads for a step | steps about 5% shorter, which is within the noise |
+| two nodes on each machine | 292 µs an operation against 222 to 246, and more failures. One run, with one machine a quarter withheld. |
+| a load that allows for the longest task, and no new leaders for 30 s after a spill | not judged: these were the two runs that show nothing |
+
+The first three alternated every 4 s within one run. None was committed. **What stands in the way** is the cost of applying a night's writes, on every replica, behind one barrier for each step. We expected wake-ups or the collector, which marks for 25 ms every 4 s.
