@@ -107,4 +107,4 @@ One node in each of five sites, at the plain rate, has the load of fifteen at th
 | two nodes on each machine | 292 µs an operation against 222 to 246, and more failures. One run, with one machine a quarter withheld. |
 | a load that allows for the longest task, and no new leaders for 30 s after a spill | not judged: these were the two runs that show nothing |
 
-The first three alternated every 4 s within one run. None was committed. **What stands in the way** is the cost of applying a night's writes, on every replica, behind one barrier for each step. We expected wake-ups or the collector, which marks for 25 ms every 4 s.
+The first three alternated every 4 s within one run. Their patches, with the switches that alternated them, are in commit de899781. **What stands in the way** is the cost of applying a night's writes, on every replica, behind one barrier for each step. We expected wake-ups or the collector, which marks for 25 ms every 4 s.
