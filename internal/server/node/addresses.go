@@ -55,45 +55,48 @@ func (l *location) Code(c *codec.Coder) {
 	codec.String(c, 2, &l.Address)
 }
 
-func (l *incarnation) newExchange() addressExchange {
-	origin := l.origin()
-	return addressExchange{Cluster: origin.Cluster, Leaving: origin.Leaving, From: location{l.self.ID, l.self.Peer}}
+// A peerFinder makes those searches, and answers other nodes'.
+type peerFinder struct{ *localMember }
+
+func (f peerFinder) newExchange() addressExchange {
+	origin := f.origin()
+	return addressExchange{Cluster: origin.Cluster, Leaving: origin.Leaving, From: location{f.self.ID, f.self.Peer}}
 }
 
-// findPeers runs until the loop stops.
-func (l *incarnation) findPeers(running *loop.Loop) {
+// run runs until the loop stops.
+func (f peerFinder) run(running *loop.Loop) {
 	ctx := untilHalted(running)
 	var lost plan.Nodes
 	var searchedAt time.Time
 	for pause := minSearchPause; sleep(ctx, minSearchPause); {
-		reached, dialling := l.peers.Reach()
+		reached, dialling := f.peers.Reach()
 		if slices.ContainsFunc(dialling, func(id plan.NodeID) bool { return !lost.Has(id) }) {
 			pause = minSearchPause
 		}
 		if lost = dialling; len(lost) > 0 && time.Since(searchedAt) >= pause {
-			l.search(ctx, lost, reached)
+			f.search(ctx, lost, reached)
 			searchedAt, pause = time.Now(), min(2*pause, maxSearchPause)
 		}
 	}
 }
 
 // search asks the --join addresses for some peers. It also asks a peer that it reaches, whose --join may be another.
-func (l *incarnation) search(ctx context.Context, lost, reached plan.Nodes) {
+func (f peerFinder) search(ctx context.Context, lost, reached plan.Nodes) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	request := l.newExchange()
+	request := f.newExchange()
 	for _, id := range lost {
 		request.Others = append(request.Others, location{ID: id})
 	}
 	encoded := codec.Marshal(&request)
 	var calls sync.WaitGroup
 	if len(reached) > 0 {
-		calls.Go(func() { l.askAddresses(ctx, l.peers.Whereabouts(reached[rand.IntN(len(reached))]), encoded) })
+		calls.Go(func() { f.ask(ctx, f.peers.Whereabouts(reached[rand.IntN(len(reached))]), encoded) })
 	}
-	for _, given := range l.Join {
+	for _, given := range f.Join {
 		calls.Go(func() {
-			for _, address := range l.machinesAt(ctx, given) {
-				calls.Go(func() { l.askAddresses(ctx, address, encoded) })
+			for _, address := range f.machinesAt(ctx, given) {
+				calls.Go(func() { f.ask(ctx, address, encoded) })
 			}
 		})
 	}
@@ -102,8 +105,8 @@ func (l *incarnation) search(ctx context.Context, lost, reached plan.Nodes) {
 
 // machinesAt returns a few of the addresses that a name stands for. A headless service's name has many, and a dial would
 // always take the first, which may be this node's own.
-func (l *incarnation) machinesAt(ctx context.Context, address string) (addresses []string) {
-	if l.PeerProxy != "" { // which resolves names itself
+func (f peerFinder) machinesAt(ctx context.Context, address string) (addresses []string) {
+	if f.PeerProxy != "" { // which resolves names itself
 		return []string{address}
 	}
 	host, port, _ := net.SplitHostPort(address)
@@ -114,33 +117,30 @@ func (l *incarnation) machinesAt(ctx context.Context, address string) (addresses
 	return addresses
 }
 
-func (l *incarnation) askAddresses(ctx context.Context, address string, request []byte) {
+func (f peerFinder) ask(ctx context.Context, address string, request []byte) {
 	var response addressExchange
-	data, err := l.caller(aboutAddresses)(ctx, address, request)
+	data, err := f.caller(aboutAddresses)(ctx, address, request)
 	if err != nil || codec.Unmarshal(data, &response) != nil {
 		return
 	}
-	l.peers.Hint(response.From.ID, response.From.Address, true)
+	f.peers.Hint(response.From.ID, response.From.Address, true)
 	for _, other := range response.Others {
-		l.peers.Hint(other.ID, other.Address, false)
+		f.peers.Hint(other.ID, other.Address, false)
 	}
 }
 
-func (l *incarnation) answerAddresses(data []byte) ([]byte, error) {
+func (f peerFinder) answer(_ context.Context, _ *loop.Loop, data []byte) ([]byte, error) {
 	var request addressExchange
 	if err := codec.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
-	if _, err := l.running(); err != nil {
-		return nil, err
-	}
-	if !l.origin().Related(membership.Origin{Cluster: request.Cluster, Leaving: request.Leaving}) {
+	if !f.origin().Related(membership.Origin{Cluster: request.Cluster, Leaving: request.Leaving}) {
 		return nil, errors.New("this node is in another cluster")
 	}
-	l.peers.Hint(request.From.ID, request.From.Address, true)
-	response := l.newExchange()
+	f.peers.Hint(request.From.ID, request.From.Address, true)
+	response := f.newExchange()
 	for _, wanted := range request.Others {
-		if wanted.Address = l.peers.Whereabouts(wanted.ID); wanted.Address != "" {
+		if wanted.Address = f.peers.Whereabouts(wanted.ID); wanted.Address != "" {
 			response.Others = append(response.Others, wanted)
 		}
 	}

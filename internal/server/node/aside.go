@@ -26,47 +26,47 @@ type asideErasure struct {
 
 // eraseAside takes that step, once the store and the log are rid of some keys. Only if it succeeds does it log a message
 // that says so. So a node never says that it has erased what one of its files still has.
-func (l *incarnation) eraseAside(ctx context.Context, running *loop.Loop, e *asideErasure, barred keys.Set, message string) {
+func (c *cleaner) eraseAside(ctx context.Context, running *loop.Loop, e *asideErasure, barred keys.Set, message string) {
 	var err error
 	if !e.redacted {
-		err = l.eraseEvidence(barred)
+		err = c.eraseEvidence(barred)
 		e.redacted = err == nil
 	}
-	if l.dir.HasSetAside() {
-		err = errors.Join(err, l.erasePrevious(ctx, running))
+	if c.dir.HasSetAside() {
+		err = errors.Join(err, c.erasePrevious(ctx, running))
 	}
-	l.barredAside.Store(err != nil)
+	c.barredAside.Store(err != nil)
 	switch {
 	case err == nil:
 		e.due = false
-		l.Logger.Info(message, "ranges", len(barred))
+		c.Logger.Info(message, "ranges", len(barred))
 	case ctx.Err() == nil && err.Error() != e.obstacle:
 		e.obstacle = err.Error()
-		l.Logger.Warn("cannot erase the barred keys from what is set aside", "because", err,
+		c.Logger.Warn("cannot erase the barred keys from what is set aside", "because", err,
 			"hint", "if this lasts, move those files to a permitted site, or delete them")
 	}
 }
 
 // eraseEvidence takes the lines of some keys out of each file of evidence, and keeps the others.
-func (l *incarnation) eraseEvidence(barred keys.Set) error {
+func (c *cleaner) eraseEvidence(barred keys.Set) error {
 	tells := func(row string, value []byte) bool {
 		return barred.Contains(row) || ttl.Index.Contains(row) && ttl.Names(row, value, barred)
 	}
-	return l.dir.RedactEvidence(func(w io.Writer, r io.Reader) (bool, error) { return checksum.Redact(w, r, barred, tells) })
+	return c.dir.RedactEvidence(func(w io.Writer, r io.Reader) (bool, error) { return checksum.Redact(w, r, barred, tells) })
 }
 
 // erasePrevious deletes the files of the node's previous ID, if the cluster has every write that they have. They cannot be
 // redacted: they may be damaged, and one entry of their log may write both barred keys and others.
-func (l *incarnation) erasePrevious(ctx context.Context, running *loop.Loop) error {
-	previous, found, err := l.dir.PreviousIdentity()
+func (c *cleaner) erasePrevious(ctx context.Context, running *loop.Loop) error {
+	previous, found, err := c.dir.PreviousIdentity()
 	if err == nil && found {
-		replaced := func() error { return l.census(running).CheckReplaced(ctx, previous.ID) }
-		err = checkSuperseded(previous, l.clusterID(), running.Membership, replaced)
+		replaced := func() error { return c.census(running).CheckReplaced(ctx, previous.ID) }
+		err = checkSuperseded(previous, c.clusterID(), running.Membership, replaced)
 	}
 	if err != nil {
-		return fmt.Errorf("%s may have the only copy of some writes, since %w", l.dir.Previous(), err)
+		return fmt.Errorf("%s may have the only copy of some writes, since %w", c.dir.Previous(), err)
 	}
-	return l.dir.DiscardPrevious()
+	return c.dir.DiscardPrevious()
 }
 
 // checkSuperseded returns why an earlier ID's disk may have an acknowledged write that the cluster lacks, or nil. replaced

@@ -23,12 +23,15 @@ import (
 const aboutAuth, aboutRules byte = 100, 101
 
 // guarded is the node as package auth sees it.
-type guarded struct{ clientLoop }
+type guarded struct {
+	clientLoop
+	member *localMember
+}
 
 // Txn is exempt from every limit, as the cluster's own records are, so an overload does not end the node's lease on the rules.
 func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	result, err := g.txnAhead(ctx, t)
-	result.Revision += clock.Revisions(g.incarnation.ReadLag) // or that knob would leave writes no time
+	result.Revision += clock.Revisions(g.member.ReadLag) // or that knob would leave writes no time
 	return result, err
 }
 
@@ -46,10 +49,10 @@ func (g guarded) CurrentMembership(ctx context.Context) (*membership.View, error
 }
 
 func (g guarded) Save(data []byte) error {
-	if g.incarnation.credentials == nil {
-		_, _, _ = g.incarnation.dir.Secret() // while the disk has room; the admin port tries again, and reports a failure
+	if g.member.credentials == nil {
+		_, _, _ = g.member.dir.Secret() // while the disk has room; the admin port tries again, and reports a failure
 	}
-	return g.incarnation.dir.SaveAuth(data)
+	return g.member.dir.SaveAuth(data)
 }
 
 func (g guarded) AskVoters(ctx context.Context, question liveness.RulesQuestion) (liveness.RulesAnswer, error) {
@@ -57,8 +60,8 @@ func (g guarded) AskVoters(ctx context.Context, question liveness.RulesQuestion)
 }
 
 func (g guarded) Confirm(ctx context.Context, m membership.Member, fence kv.Revision) (word wire.RulesWord, err error) {
-	call := rulesCall{Cluster: g.incarnation.clusterID(), To: m.ID, Fence: fence}
-	answer, err := g.incarnation.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&call))
+	call := rulesCall{Cluster: g.member.clusterID(), To: m.ID, Fence: fence}
+	answer, err := g.member.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&call))
 	if err != nil {
 		return word, err
 	}
@@ -67,7 +70,7 @@ func (g guarded) Confirm(ctx context.Context, m membership.Member, fence kv.Revi
 }
 
 func (g guarded) CopyAfter(ctx context.Context, m membership.Member, changes uint64) ([]byte, error) {
-	return g.incarnation.caller(aboutRules)(ctx, m.Peer, codec.Marshal(&rulesCall{Cluster: g.incarnation.clusterID(), To: m.ID, Changes: changes}))
+	return g.member.caller(aboutRules)(ctx, m.Peer, codec.Marshal(&rulesCall{Cluster: g.member.clusterID(), To: m.ID, Changes: changes}))
 }
 
 // A rulesCall is about a node's copy of the users and roles. It names the node, since another may have its address by now.
@@ -86,34 +89,45 @@ func (r *rulesCall) Code(c *codec.Coder) {
 	codec.Int(c, 4, &r.Fence)
 }
 
-func (l *incarnation) answerAuth(ctx context.Context, topic byte, data []byte) ([]byte, error) {
-	var call rulesCall
+// readRulesCall decodes a call, which must be for this node.
+func (s *services) readRulesCall(running *loop.Loop, data []byte) (call rulesCall, err error) {
 	if err := codec.Unmarshal(data, &call); err != nil {
+		return call, err
+	}
+	if call.Cluster != s.clusterID() || call.To != running.Self() {
+		return call, errors.New("another node has that address")
+	}
+	return call, nil
+}
+
+func (s *services) answerAuth(ctx context.Context, running *loop.Loop, data []byte) ([]byte, error) {
+	call, err := s.readRulesCall(running, data)
+	if err != nil {
 		return nil, err
 	}
-	switch running, err := l.running(); {
-	case err != nil:
-		return nil, err
-	case call.Cluster != l.clusterID() || call.To != running.Self():
-		return nil, errors.New("another node has that address")
-	case topic == aboutRules:
-		return l.guard.CopyAfter(call.Changes)
-	}
-	word, err := l.guard.Confirm(ctx, call.Fence)
+	word, err := s.guard.Confirm(ctx, call.Fence)
 	return codec.Marshal(&word), err
 }
 
+func (s *services) answerRules(_ context.Context, running *loop.Loop, data []byte) ([]byte, error) {
+	call, err := s.readRulesCall(running, data)
+	if err != nil {
+		return nil, err
+	}
+	return s.guard.CopyAfter(call.Changes)
+}
+
 // vouch is registry.Reception.Vouch. Under TLS the applicant has shown a node's certificate, which counts as root.
-func (l *incarnation) vouch(ctx context.Context, user string) (err error) {
-	if l.credentials != nil {
+func (s *services) vouch(ctx context.Context, user string) (err error) {
+	if s.credentials != nil {
 		return nil
 	}
 	caller := auth.Caller{Call: "join"}
 	if name, password, given := strings.Cut(user, ":"); given {
-		caller.Token, err = l.guard.Login(ctx, caller, name, password)
+		caller.Token, err = s.guard.Login(ctx, caller, name, password)
 	}
 	if err == nil || errors.Is(err, auth.ErrNotEnabled) {
-		err = l.guard.Check(ctx, caller, auth.AsRoot)
+		err = s.guard.Check(ctx, caller, auth.AsRoot)
 	}
 	if auth.IsRefusal(err) {
 		return registry.Refusal(err.Error() + "; Auth is on and there is no TLS, so give a new node --user NAME:PASSWORD of a user with the role root")
@@ -121,21 +135,21 @@ func (l *incarnation) vouch(ctx context.Context, user string) (err error) {
 	return err
 }
 
-func (l *incarnation) runGuard(running *loop.Loop) {
+func (s *services) runGuard(running *loop.Loop) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		<-running.Stopped()
 		cancel()
 	}()
-	if !l.joined && !l.founded.Load() && running.Membership().Size() > 1 {
-		l.guard.NoteRestart()
+	if !s.joined && !s.founded.Load() && running.Membership().Size() > 1 {
+		s.guard.NoteRestart()
 	}
-	l.guard.Run(ctx)
+	s.guard.Run(ctx)
 }
 
 // extend is env.Node.Extend. A loop starts before its guard.
-func (l *incarnation) extend(rules uint64, stamp kv.Revision) bool {
-	return l.loop.Load() != nil && l.guard.Extend(rules, stamp)
+func (s *services) extend(rules uint64, stamp kv.Revision) bool {
+	return s.loop.Load() != nil && s.guard.Extend(rules, stamp)
 }
 
 // loadRules has the admin port go by the rules on the disk, until the node has a loop.

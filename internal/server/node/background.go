@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -24,63 +23,24 @@ const (
 // startBackgroundTasks starts the goroutines that end with the loop.
 func (l *incarnation) startBackgroundTasks(running *loop.Loop) *sync.WaitGroup {
 	tasks := new(sync.WaitGroup)
-	tasks.Go(func() { l.saveMemberships(running) })
-	tasks.Go(func() { l.runGuard(running) })
+	tasks.Go(func() { l.saver.run(running) })
+	tasks.Go(func() { l.services.runGuard(running) })
 	tasks.Go(func() { l.tend(running) })
 	tasks.Go(func() { l.tendHolds(running) })
-	tasks.Go(func() { l.gaugeDisk(running) })
+	tasks.Go(func() { l.gauge().run(running) })
 	tasks.Go(func() { l.watchClock(running) })
-	tasks.Go(func() { l.reclaimSpace(running) })
-	tasks.Go(func() { l.tidySegments(running) })
-	tasks.Go(func() { l.eraseBarred(running) })
+	tasks.Go(func() { l.cleaner.reclaimSpace(running) })
+	tasks.Go(func() { l.cleaner.tidySegments(running) })
+	tasks.Go(func() { l.cleaner.eraseBarred(running) })
 	tasks.Go(func() { l.passPartners(running) })
-	tasks.Go(func() { l.findPeers(running) })
+	tasks.Go(func() { peerFinder{l.localMember}.run(running) })
 	tasks.Go(func() { l.logWaits(running) })
-	tasks.Go(func() { l.seekOldNodes(running) })
-	tasks.Go(func() { l.excuseEmpty(running) })
-	tasks.Go(func() { l.watchReadiness(running) })
-	tasks.Go(func() { l.succeed(running) })
+	tasks.Go(func() { l.notifier.run(running) })
+	tasks.Go(func() { diskSeeker{l.localMember}.run(running) })
+	tasks.Go(func() { l.readiness.watch(running) })
+	tasks.Go(func() { l.readiness.succeed(running, &l.entrance.foundOld) })
 	tasks.Go(func() { l.renewLoans(running) })
 	return tasks
-}
-
-// adopt is called on the loop.
-func (l *incarnation) adopt(r *membership.View) {
-	l.peers.SetMembership(r)
-	select {
-	case l.adopted <- struct{}{}:
-	default:
-	}
-}
-
-func (l *incarnation) saveMemberships(running *loop.Loop) {
-	var saved *membership.View
-	for last := false; ; {
-		if r := running.Membership(); r != saved {
-			if r.Removed(l.self.ID) {
-				running.Halt(errReplaced)
-			}
-			if err := l.followFloor(r.Version.Target()); err != nil {
-				running.Halt(err)
-				return
-			}
-			if err := l.dir.SaveMembership(r); err != nil {
-				running.Halt(diskError(l.Data, err))
-				return
-			}
-			l.noteShared(saved, r)
-			saved = r
-			l.saved.Store(r)
-		}
-		if last {
-			return
-		}
-		select {
-		case <-l.adopted:
-		case <-running.Stopped():
-			last = true
-		}
-	}
 }
 
 // ticks yields the time at each interval, until stop is closed.
@@ -102,11 +62,11 @@ func ticks(interval time.Duration, stop <-chan struct{}) iter.Seq[time.Time] {
 }
 
 // passPartners tells the transport whose links to keep ready. It is separate from tend, which may block.
-func (l *incarnation) passPartners(running *loop.Loop) {
+func (m *localMember) passPartners(running *loop.Loop) {
 	var passed plan.Nodes
 	for range ticks(taskInterval, running.Stopped()) {
 		if partners := running.Status().Partners; !slices.Equal(partners, passed) {
-			l.peers.SetPartners(partners)
+			m.peers.SetPartners(partners)
 			passed = partners
 		}
 	}
@@ -118,7 +78,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 	var reason string // the last that was logged for not serving
 	serving := false
 	for range ticks(taskInterval, running.Stopped()) {
-		if err := l.store.Err(); err != nil {
+		if err := l.storage.store.Err(); err != nil {
 			running.Halt(err)
 		}
 		due := running.Status().LeadsSystem && time.Since(refreshed) >= refreshInterval
@@ -130,7 +90,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 		}
 		switch err := l.ready(); {
 		case err == nil && !serving:
-			l.Logger.Info("serving", "client", l.member().Client)
+			l.Logger.Info("serving", "client", l.port.Load().member().Client)
 			serving = true
 		case err == nil || l.leaving.Load():
 		case serving, reason != "" && err.Error() != reason: // a later reason may be the one that names the remedy
@@ -142,7 +102,7 @@ func (l *incarnation) tend(running *loop.Loop) {
 
 // record tells the system group what it does not know of this node, and then reads the membership back.
 func (l *incarnation) record(running *loop.Loop, refresh bool) error {
-	self := l.member()
+	self := l.port.Load().member()
 	self.Versions = l.peers.Versions()
 	moved := registry.Moved(running.Membership(), self)
 	if !running.Status().Serving || !refresh && !moved && !registry.Unrecorded(running.Membership()) {

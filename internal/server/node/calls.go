@@ -26,73 +26,91 @@ const (
 
 const aboutAddresses byte = 110
 
-func (l *incarnation) caller(topic byte) registry.Caller {
+func (m *localMember) caller(topic byte) registry.Caller {
 	return func(ctx context.Context, address string, request []byte) ([]byte, error) {
-		if l == nil {
+		if m.peers == nil {
 			return nil, errStarting
 		}
 		if topic == aboutOverview || topic == aboutCensus || topic == aboutRecovery { // these are for a member, wherever it is
-			address = l.peers.Follow(address)
+			address = m.peers.Follow(address)
 		}
-		return l.peers.Call(ctx, address, append([]byte{topic}, request...))
+		return m.peers.Call(ctx, address, append([]byte{topic}, request...))
 	}
 }
 
+var errNoSuchCall = errors.New("this node knows no such call")
+
+// answer passes a call to the part that its topic is for.
 func (l *incarnation) answer(ctx context.Context, call []byte) ([]byte, error) {
-	switch {
-	case len(call) > 0 && call[0] == aboutMembership:
-		reception := registry.Reception{Cluster: l.cluster.Load()}
-		if l.applying.Load() {
-			reception.Applicant = l.Name
-		}
-		if reception.Cluster == 0 {
-			l.newcomer.Overhear(call[1:])
-		} else {
-			reception.Refounded = l.identity.Load().Refounded
-		}
-		if reception.Refounded != nil && reception.Refounded.Cluster != reception.Cluster {
-			return nil, errNewStore
-		}
-		if running, err := l.running(); err == nil {
-			reception.Node, reception.Call = running, l.caller(aboutMembership)
-			reception.Census, reception.Auth, reception.Vouch = l.census(running).Groups, l.guard.PresentCopy, l.vouch
-		}
-		return reception.Answer(ctx, call[1:])
-	case len(call) > 0 && (call[0] == aboutAuth || call[0] == aboutRules):
-		return l.answerAuth(ctx, call[0], call[1:])
-	case len(call) > 0 && call[0] == aboutLease:
-		return l.answerAsKeeper(call[1:])
-	case len(call) > 0 && call[0] == aboutOverview:
-		return l.answerOverview(ctx, call[1:])
-	case len(call) > 0 && call[0] == aboutHot:
-		return l.answerHot(ctx, call[1:])
-	case len(call) > 0 && call[0] == aboutCensus:
+	if len(call) == 0 {
+		return nil, errNoSuchCall
+	}
+	topic, request := call[0], call[1:]
+	// withLoop is for the calls that a node answers only while its loop runs.
+	withLoop := func(answer func(context.Context, *loop.Loop, []byte) ([]byte, error)) ([]byte, error) {
 		running, err := l.running()
 		if err != nil {
 			return nil, err
 		}
-		return l.census(running).Answer(ctx, call[1:])
-	case len(call) > 0 && call[0] == aboutAddresses:
-		return l.answerAddresses(call[1:])
-	case len(call) > 0 && call[0] == aboutEmptyDisk:
-		return l.answerEmpty(call[1:])
-	case len(call) > 0 && call[0] == aboutFounding:
-		if !l.identified.Load() {
-			return nil, errStarting
-		}
-		return l.newcomer.Answer(l.applicant, l.clusterID(), call[1:])
-	case len(call) > 0 && call[0] == aboutNewStore:
+		return answer(ctx, running, request)
+	}
+	switch topic {
+	case aboutMembership:
+		return l.answerMembership(ctx, request)
+	case aboutFounding:
+		return l.entrance.answerFounding(request)
+	case aboutEmptyDisk:
+		return l.entrance.answerEmpty(request)
+	case aboutRecovery:
+		return l.answerRecovery(ctx, request)
+	case aboutLease:
+		return l.services.answerAsKeeper(request)
+	case aboutAuth:
+		return withLoop(l.services.answerAuth)
+	case aboutRules:
+		return withLoop(l.services.answerRules)
+	case aboutOverview:
+		return withLoop(l.answerOverview)
+	case aboutHot:
+		return withLoop(l.answerHot)
+	case aboutCensus:
+		return withLoop(l.answerCensus)
+	case aboutAddresses:
+		return withLoop(peerFinder{l.localMember}.answer)
+	case aboutNewStore:
 		l.unused.Store(false)
-		return nil, l.answerNotice(call[1:])
-	case len(call) > 0 && call[0] == aboutRecovery:
-		return l.answerRecovery(ctx, call[1:])
+		return withLoop(l.notifier.answer)
 	default:
-		return nil, errors.New("this node knows no such call")
+		return nil, errNoSuchCall
 	}
 }
 
-func (l *incarnation) census(running *loop.Loop) census.Node {
-	return census.Node{Loop: running, Cluster: l.clusterID(), Call: l.caller(aboutCensus)}
+func (l *incarnation) answerMembership(ctx context.Context, request []byte) ([]byte, error) {
+	reception := registry.Reception{Cluster: l.cluster.Load()}
+	if l.entrance.applying.Load() {
+		reception.Applicant = l.Name
+	}
+	if reception.Cluster == 0 {
+		l.entrance.newcomer.Overhear(request)
+	} else {
+		reception.Refounded = l.identity.Load().Refounded
+	}
+	if reception.Refounded != nil && reception.Refounded.Cluster != reception.Cluster {
+		return nil, errNewStore
+	}
+	if running, err := l.running(); err == nil {
+		reception.Node, reception.Call = running, l.caller(aboutMembership)
+		reception.Census, reception.Auth, reception.Vouch = l.census(running).Groups, l.services.guard.PresentCopy, l.services.vouch
+	}
+	return reception.Answer(ctx, request)
+}
+
+func (m *localMember) answerCensus(ctx context.Context, running *loop.Loop, request []byte) ([]byte, error) {
+	return m.census(running).Answer(ctx, request)
+}
+
+func (m *localMember) census(running *loop.Loop) census.Node {
+	return census.Node{Loop: running, Cluster: m.clusterID(), Call: m.caller(aboutCensus)}
 }
 
 // A nodeReportRequest asks a node of a cluster for its part of an overview.
@@ -107,19 +125,15 @@ func (r *nodeReportRequest) Code(c *codec.Coder) {
 	codec.Int(c, 2, &r.Last)
 }
 
-func (l *incarnation) answerOverview(ctx context.Context, data []byte) ([]byte, error) {
+func (m *localMember) answerOverview(ctx context.Context, running *loop.Loop, data []byte) ([]byte, error) {
 	var request nodeReportRequest
 	if err := codec.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
-	running, err := l.running()
-	if err != nil {
-		return nil, err
-	}
-	if request.Cluster != l.clusterID() {
+	if request.Cluster != m.clusterID() {
 		return nil, errors.New("this node is in another cluster")
 	}
-	report, err := overview.ReportNode(ctx, running, &l.metrics.meter, request.Last)
+	report, err := overview.ReportNode(ctx, running, &m.metrics.meter, request.Last)
 	if err != nil {
 		return nil, err
 	}

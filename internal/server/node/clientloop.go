@@ -13,11 +13,13 @@ import (
 // node which must answer no client is known by one test. The host judges the rest: whether it is a member, and in touch.
 type clientLoop struct {
 	*loop.Loop
-	incarnation *incarnation
+	rivals *rivals
 }
 
+func (l *incarnation) clientLoop(running *loop.Loop) clientLoop { return clientLoop{running, l.rivals} }
+
 // mayAnswer is false for good once the loop has stopped, or the node has found that it is in a second cluster.
-func (c clientLoop) mayAnswer() bool { return c.Err() == nil && c.incarnation.rivals.err() == nil }
+func (c clientLoop) mayAnswer() bool { return c.Err() == nil && c.rivals.err() == nil }
 
 // Submit is that of the loop, as are Txn and Do.
 func (c clientLoop) Submit(caller route.Caller, t *kv.Txn, done func(kv.Result, error)) error {

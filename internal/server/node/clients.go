@@ -46,11 +46,11 @@ func (s clientServers) Stop() {
 }
 
 func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) clientServers {
-	store := backend{l, clientLoop{running, l}}
+	store := backend{l, l.clientLoop(running)}
 	options := etcdapi.Options{
 		Cluster: l.cluster.Load(), Self: l.self.ID, MaxRequestBytes: l.MaxRequestBytes, TLS: l.credentials != nil,
-		Memory: l.answers, Refused: running.CountRefusal, Auth: l.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.leases,
-		Watches: l.watches.Load(), Gets: l.gets, Queue: store, Errands: &l.errands, Holds: l.holdKeeper(store.loop),
+		Memory: l.services.answers, Refused: running.CountRefusal, Auth: l.services.guard, MaxTxnOps: l.MaxTxnOps, Leases: l.services.leases,
+		Watches: l.services.watches.Load(), Gets: l.services.gets, Queue: store, Errands: &l.errands, Holds: l.holdKeeper(store.loop),
 		Hot: &l.metrics.hot,
 		// Clients take "no leader" to be said of the cluster. A node that leaves ends their streams with "server stopped".
 		Serving: func() bool { return l.ready() == nil || l.leaving.Load() },
@@ -80,7 +80,7 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 	server = etcdapi.NewServer(store, options)
 	go func() {
 		l.awaitService(running)
-		if err := server.Serve(l.answers.Listener(listener)); err != nil && !l.leaving.Load() {
+		if err := server.Serve(l.services.answers.Listener(listener)); err != nil && !l.leaving.Load() {
 			running.Halt(err)
 		}
 	}()
@@ -98,13 +98,13 @@ func (l *incarnation) awaitService(running *loop.Loop) {
 }
 
 // shakeHands tells the listener which connections have shown a certificate. It logs and closes the others, and returns nil.
-func (l *incarnation) shakeHands(raw net.Conn, config *tls.Config, drain func(net.Addr)) net.Conn {
+func (p *process) shakeHands(raw net.Conn, config *tls.Config, drain func(net.Addr)) net.Conn {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	secure := tls.Server(raw, config)
-	l.credentials.Track(secure, drain)
+	p.credentials.Track(secure, drain)
 	if err := secure.HandshakeContext(ctx); err != nil {
-		l.handshakes.note(l.Logger, "client", raw, err)
+		p.handshakes.note(p.Logger, "client", raw, err)
 		raw.Close()
 		return nil
 	}
@@ -163,7 +163,7 @@ func (b backend) Status(ctx context.Context) (etcdapi.Status, error) {
 		Membership: b.loop.Membership(),
 		Origin:     b.incarnation.origin(),
 		Revision:   status.Present,
-		DiskBytes:  b.incarnation.store.DiskBytes(),
+		DiskBytes:  b.incarnation.storage.store.DiskBytes(),
 		QuotaBytes: status.Space.Total,
 		Full:       fullNodes(b.loop.Self(), status),
 		Serving:    b.incarnation.ready() == nil,

@@ -35,8 +35,8 @@ func (c *Config) pledges() pledge.Config {
 }
 
 // watchClock keeps the host told of what the kernel says of the wall clock.
-func (l *incarnation) watchClock(running *loop.Loop) {
-	if !l.makesPledges() {
+func (p *process) watchClock(running *loop.Loop) {
+	if !p.makesPledges() {
 		return
 	}
 	for range ticks(pledge.EstimateEvery, running.Stopped()) {

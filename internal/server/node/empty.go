@@ -105,34 +105,37 @@ func (c diskCalls) next(awaited plan.Nodes, found []bool, now time.Time) diskCal
 	return next
 }
 
-func (l *incarnation) answerEmpty(data []byte) ([]byte, error) {
+func (e *entrance) answerEmpty(data []byte) ([]byte, error) {
 	var q diskQuery
 	if err := codec.Unmarshal(data, &q); err != nil {
 		return nil, err
 	}
-	if q.ID != 0 && uint64(q.ID) == l.foundOld.Load() && q.Cluster == l.clusterID() {
+	if q.ID != 0 && uint64(q.ID) == e.foundOld.Load() && q.Cluster == e.clusterID() {
 		return codec.Marshal(&diskAnswer{Old: true}), nil
 	}
-	if !l.applying.Load() || q.Name != l.Name {
+	if !e.applying.Load() || q.Name != e.Name {
 		return nil, errors.New("this node has a disk, or another name")
 	}
-	old := l.hasOldDisk(q.Cluster, q.ID)
-	if !old && l.wanted.note(q.Wait, time.Now()) {
-		l.Logger.Warn("waiting: the cluster needs this node's old disk", "because", q.Wait,
+	old := e.hasOldDisk(q.Cluster, q.ID)
+	if !old && e.wanted.note(q.Wait, time.Now()) {
+		e.Logger.Warn("waiting: the cluster needs this node's old disk", "because", q.Wait,
 			"hint", "if that disk still exists, restart with it")
 	}
 	return codec.Marshal(&diskAnswer{old}), nil
 }
 
 // hasOldDisk reports whether the data directory is that very member's, and has been found old.
-func (l *incarnation) hasOldDisk(cluster uint64, id plan.NodeID) bool {
-	identity, err := l.dir.Identity(l.Name, l.site())
+func (p *process) hasOldDisk(cluster uint64, id plan.NodeID) bool {
+	identity, err := p.dir.Identity(p.Name, p.site())
 	return err == nil && identity.Cluster == cluster && identity.ID == id &&
-		strings.HasPrefix(l.dir.Retired(), host.ErrRolledBack.Error())
+		strings.HasPrefix(p.dir.Retired(), host.ErrRolledBack.Error())
 }
 
-// excuseEmpty tells the host which of the members that it is waiting for have come back without their disks.
-func (l *incarnation) excuseEmpty(running *loop.Loop) {
+// A diskSeeker calls the members that its node is waiting for.
+type diskSeeker struct{ *localMember }
+
+// run tells the host which of the members that it is waiting for have come back without their disks.
+func (s diskSeeker) run(running *loop.Loop) {
 	var diskless diskCalls
 	ctx := untilHalted(running) // a stop must wait for no call, and a tick is always due after a slow one
 	for range ticks(emptyCheckInterval, ctx.Done()) {
@@ -142,23 +145,23 @@ func (l *incarnation) excuseEmpty(running *loop.Loop) {
 		for i, id := range awaited {
 			advice := diskless.advice(id, awaited, running.Membership(), time.Now())
 			_, known := diskless[id]
-			calls.Go(func() { found[i] = l.excuseIfEmpty(ctx, running, id, advice, known) })
+			calls.Go(func() { found[i] = s.excuseIfEmpty(ctx, running, id, advice, known) })
 		}
 		calls.Wait()
 		diskless = diskless.next(awaited, found, time.Now())
 	}
 }
 
-func (l *incarnation) excuseIfEmpty(
+func (s diskSeeker) excuseIfEmpty(
 	ctx context.Context, running *loop.Loop, id plan.NodeID, advice string, known bool,
 ) (found bool) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, emptyCheckTimeout)
 	defer cancel()
 	m, _ := running.Membership().Member(id)
-	q := diskQuery{l.clusterID(), id, m.Name, advice}
+	q := diskQuery{s.clusterID(), id, m.Name, advice}
 	var answer diskAnswer
-	response, err := l.caller(aboutEmptyDisk)(ctx, m.Peer, codec.Marshal(&q))
+	response, err := s.caller(aboutEmptyDisk)(ctx, m.Peer, codec.Marshal(&q))
 	if err != nil || codec.Unmarshal(response, &answer) != nil {
 		return false
 	}
@@ -167,7 +170,7 @@ func (l *incarnation) excuseIfEmpty(
 		excuse = (*host.Host).ExcuseOld
 	}
 	if answer.Old && !known {
-		l.Logger.Warn("a member has come back with an old disk, so nobody waits for it to check this disk", "member", m.Name)
+		s.Logger.Warn("a member has come back with an old disk, so nobody waits for it to check this disk", "member", m.Name)
 	}
 	// The only errors are that the loop has stopped or is busy, and the next round tries again.
 	_ = running.Do(ctx, func(h *host.Host, done func(error)) {

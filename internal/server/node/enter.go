@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
+	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/network/transport"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/registry"
@@ -32,76 +34,115 @@ const (
 var errNoJoin = errors.New("--listen-peer needs --join; name a few of the cluster's nodes, and if it is a new " +
 	"cluster run `shapeshift init`. A store of one node needs neither")
 
+// An entrance gets the node into a cluster: by its saved ID, by joining, or by founding one. See also found.go and unused.go.
+type entrance struct {
+	*localMember
+	notes      *noteKeeper
+	newcomer   *registry.Newcomer
+	applicant  membership.Member // self, without an ID; set before identified
+	identified atomic.Bool       // applicant is set, and so is cluster if the disk has one
+
+	knock    atomic.Pointer[knock] // the latest
+	mayFound chan struct{}         // closed by init
+	expected []plan.Site           // of each node that the new cluster is to have; set before that
+
+	heldUp     atomic.Pointer[string] // why the cluster has not let the node in
+	waitsAlone atomic.Bool            // a cluster's only member waits for its --join addresses, until mayStartAlone is set
+	wanted     diskWanted
+
+	applying atomic.Bool                        // the node asks for an ID, having no disk that it may use
+	admitted atomic.Pointer[registry.Admission] // set before the files of its new ID are made
+	discards bool                               // the present ID has never been used, and its files are not worth keeping
+	foundOld atomic.Uint64                      // its last ID, if that one's disk was found old, for as long as any group counts on it
+}
+
+// whyWaiting explains a node that has no loop yet.
+func (e *entrance) whyWaiting() error {
+	if e.admitted.Load() != nil { // so it no longer asks for a recovery
+		return errStarting
+	}
+	if why := e.wanted.reason(time.Now()); why != nil {
+		return why
+	}
+	if why := e.heldUp.Load(); why != nil {
+		return errors.New("the node is waiting to join its cluster: " + *why)
+	}
+	if e.applying.Load() && e.clusterID() == 0 {
+		return errNoDisk
+	}
+	return errStarting
+}
+
 // enter gives the incarnation an ID that it may use, and returns the membership to start from.
-func (l *incarnation) enter(ctx context.Context) (*membership.View, error) {
-	identity, err := l.dir.Identity(l.Name, l.site())
+func (e *entrance) enter(ctx context.Context) (*membership.View, error) {
+	identity, err := e.dir.Identity(e.Name, e.site())
 	if err != nil {
 		return nil, err
 	}
-	if err := l.readNote(identity); err != nil {
+	if err := e.notes.read(identity); err != nil {
 		return nil, err
 	}
-	l.newcomer.SetNoted(l.note.Cluster)
-	given := slices.DeleteFunc(slices.Clone(l.Join), func(a string) bool { return a == l.givenPeer || a == l.self.Peer })
+	e.newcomer.SetNoted(e.notes.note.Cluster)
+	given := slices.DeleteFunc(slices.Clone(e.Join), func(a string) bool { return a == e.givenPeer || a == e.self.Peer })
 	for _, address := range given {
-		l.newcomer.Learn(address)
+		e.newcomer.Learn(address)
 	}
-	l.applicant = l.self
-	l.identity.Store(&identity)
-	l.cluster.Store(identity.Cluster)
-	l.identified.Store(true)
+	e.applicant = e.self
+	e.identity.Store(&identity)
+	e.cluster.Store(identity.Cluster)
+	e.identified.Store(true)
 
-	saved, err := l.dir.Membership()
+	saved, err := e.dir.Membership()
 	if err != nil {
 		saved = new(membership.View)
 	}
-	fellows := registry.Addresses(saved, l.self)
+	fellows := registry.Addresses(saved, e.self)
 	switch {
-	case len(l.Join)+len(fellows) == 0 && l.self.Peer != "":
+	case len(e.Join)+len(fellows) == 0 && e.self.Peer != "":
 		return nil, errNoJoin
-	case identity.ID == 0 && len(l.Join) == 0:
-		return l.found()
+	case identity.ID == 0 && len(e.Join) == 0:
+		return e.found()
 	case identity.ID == 0:
-		return l.awaitCluster(ctx)
+		return e.awaitCluster(ctx)
 	case len(fellows) == 0:
-		if given = l.newcomer.Others(ctx, l.caller(aboutFounding), given); len(given) == 0 {
-			given = l.awaitKnock(ctx)
+		if given = e.newcomer.Others(ctx, e.caller(aboutFounding), given); len(given) == 0 {
+			given = e.awaitKnock(ctx)
 		}
 	}
-	if why := l.dir.Retired(); (why == registry.ErrFenced.Error() || why == errReplaced.Error()) && l.neverUsed() {
-		return l.applyAgain(ctx, identity, slices.Concat(fellows, given))
+	if why := e.dir.Retired(); (why == registry.ErrFenced.Error() || why == errReplaced.Error()) && e.neverUsed() {
+		return e.applyAgain(ctx, identity, slices.Concat(fellows, given))
 	}
-	if l.dir.Retired() == registry.ErrFenced.Error() {
+	if e.dir.Retired() == registry.ErrFenced.Error() {
 		// It must not ask for a new ID, which the other lost nodes might give it.
 		return nil, registry.ErrFenced
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
-	if saved, err = l.catchUp(ctx, saved, unlisted); err != nil {
+	if saved, err = e.catchUp(ctx, saved, unlisted); err != nil {
 		return nil, err
 	}
-	if saved.Fenced.Has(identity.ID) && l.neverUsed() {
-		return l.applyAgain(ctx, identity, slices.Concat(registry.Addresses(saved, l.self), given))
+	if saved.Fenced.Has(identity.ID) && e.neverUsed() {
+		return e.applyAgain(ctx, identity, slices.Concat(registry.Addresses(saved, e.self), given))
 	}
 
-	why := cmp.Or(l.dir.Retired(), l.behind)
+	why := cmp.Or(e.dir.Retired(), e.behind)
 	switch m, listed := saved.Member(identity.ID); {
-	case why != "" && listed && len(registry.Addresses(saved, l.self))+len(unlisted) == 0:
-		return nil, l.advise(fmt.Errorf("%s %w: %s", l.Data, durable.ErrDamaged, why), saved)
+	case why != "" && listed && len(registry.Addresses(saved, e.self))+len(unlisted) == 0:
+		return nil, e.advise(fmt.Errorf("%s %w: %s", e.Data, durable.ErrDamaged, why), saved)
 	case why != "":
 	case !listed:
-		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", l.Data, datadir.ErrNoMembership)
+		return nil, fmt.Errorf("in %s, %w; restore it, or start with --join", e.Data, datadir.ErrNoMembership)
 	case m.Standing == membership.Removed:
 		why = errReplaced.Error()
-	case l.self.Peer == "" && len(fellows) > 0:
-		return nil, fmt.Errorf("%s belongs to a cluster of several nodes; give --listen-peer", l.Data)
+	case e.self.Peer == "" && len(fellows) > 0:
+		return nil, fmt.Errorf("%s belongs to a cluster of several nodes; give --listen-peer", e.Data)
 	default:
-		l.self.ID = identity.ID
+		e.self.ID = identity.ID
 		if len(fellows) > 0 {
-			err = l.newcomer.CheckNoTwin(ctx, l.caller(aboutFounding), identity.Cluster, m, m.Peer != l.self.Peer)
+			err = e.newcomer.CheckNoTwin(ctx, e.caller(aboutFounding), identity.Cluster, m, m.Peer != e.self.Peer)
 		}
 		return saved, err
 	}
-	return l.rejoin(ctx, identity, why, append(registry.Addresses(saved, l.self), unlisted...))
+	return e.rejoin(ctx, identity, why, append(registry.Addresses(saved, e.self), unlisted...))
 }
 
 // A knock is a call from a member that expects a node at this address, while this node has no ID.
@@ -111,29 +152,29 @@ type knock struct {
 	at time.Time
 }
 
-func (l *incarnation) knocked(r transport.Refusal) {
-	if ours := l.clusterID(); ours != 0 && ours != r.Cluster {
+func (e *entrance) knocked(r transport.Refusal) {
+	if ours := e.clusterID(); ours != 0 && ours != r.Cluster {
 		return
 	}
-	l.newcomer.Knocked(r.Peer)
-	l.knock.Store(&knock{r, time.Now()})
+	e.newcomer.Knocked(r.Peer)
+	e.knock.Store(&knock{r, time.Now()})
 }
 
 // recentKnock returns the latest knock, unless the members have stopped calling.
-func (l *incarnation) recentKnock() *knock {
-	if k := l.knock.Load(); k != nil && time.Since(k.at) < 2*knockTimeout {
+func (e *entrance) recentKnock() *knock {
+	if k := e.knock.Load(); k != nil && time.Since(k.at) < 2*knockTimeout {
 		return k
 	}
 	return nil
 }
 
 // awaitKnock returns the address of a member that knocks, if one does soon.
-func (l *incarnation) awaitKnock(ctx context.Context) []string {
-	for ; l.self.Peer != "" && ctx.Err() == nil; time.Sleep(host.TickInterval) {
-		if k := l.knock.Load(); k != nil && k.Cluster == l.clusterID() {
+func (e *entrance) awaitKnock(ctx context.Context) []string {
+	for ; e.self.Peer != "" && ctx.Err() == nil; time.Sleep(host.TickInterval) {
+		if k := e.knock.Load(); k != nil && k.Cluster == e.clusterID() {
 			return []string{k.Peer.Peer}
 		}
-		if time.Since(l.began) > knockTimeout {
+		if time.Since(e.began) > knockTimeout {
 			break
 		}
 	}
@@ -144,19 +185,19 @@ func (l *incarnation) awaitKnock(ctx context.Context) []string {
 // has no other member would start without any peer's rollback check, so it waits until each has answered.
 // That holds even of removed members' addresses: the cluster may have grown again since this disk was copied.
 // It holds after a warm restart too, since a copy of the disk may have run on another machine.
-func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
-	alone := len(registry.Addresses(saved, l.self)) == 0
-	left := slices.Concat(l.origin().Left, l.origin().Leaving)
-	defer l.mayStartAlone.Store(false)
-	defer l.waitsAlone.Store(false)
-	defer l.heldUp.Store(nil)
+func (e *entrance) catchUp(ctx context.Context, saved *membership.View, addresses []string) (*membership.View, error) {
+	alone := len(registry.Addresses(saved, e.self)) == 0
+	left := slices.Concat(e.origin().Left, e.origin().Leaving)
+	defer e.mayStartAlone.Store(false)
+	defer e.waitsAlone.Store(false)
+	defer e.heldUp.Store(nil)
 	for round := 0; ctx.Err() == nil; round++ {
 		asked := addresses
-		if k := l.recentKnock(); alone && k != nil && k.Cluster == l.clusterID() && !slices.Contains(asked, k.Peer.Peer) {
+		if k := e.recentKnock(); alone && k != nil && k.Cluster == e.clusterID() && !slices.Contains(asked, k.Peer.Peer) {
 			asked = append(slices.Clone(asked), k.Peer.Peer)
 		}
 		asking, cancel := context.WithTimeout(ctx, inquiryTimeout)
-		inquiry := l.caller(aboutMembership).Inquire(asking, l.cluster.Load(), asked, left...)
+		inquiry := e.caller(aboutMembership).Inquire(asking, e.cluster.Load(), asked, left...)
 		cancel()
 		switch {
 		case inquiry.Membership != nil && inquiry.Membership.Supersedes(saved):
@@ -165,37 +206,37 @@ func (l *incarnation) catchUp(ctx context.Context, saved *membership.View, addre
 			return nil, registry.ErrFenced
 		case inquiry.Foreign != "":
 			return nil, fmt.Errorf("%s belongs to cluster %s, and the node at %s to another; correct --join, "+
-				"or give an empty --data", l.Data, clusterName(l.cluster.Load()), inquiry.Foreign)
+				"or give an empty --data", e.Data, clusterName(e.cluster.Load()), inquiry.Foreign)
 		case !alone:
 			return saved, nil
 		}
-		doubt := l.doubtAlone(ctx, saved, inquiry.Silent, asked)
+		doubt := e.doubtAlone(ctx, saved, inquiry.Silent, asked)
 		switch {
 		case doubt == "":
 			return saved, nil
-		case l.mayStartAlone.Load():
-			l.Logger.Warn("starting alone, on an operator's word that this disk is not old")
+		case e.mayStartAlone.Load():
+			e.Logger.Warn("starting alone, on an operator's word that this disk is not old")
 			return saved, nil
 		case round == 0:
-			l.Logger.Warn("waiting to hear whether this disk is old", "because", doubt, "hint", aloneAdvice)
+			e.Logger.Warn("waiting to hear whether this disk is old", "because", doubt, "hint", aloneAdvice)
 		}
-		l.heldUp.Store(new(fmt.Sprintf("its disk knows of no other member, but may be an old copy, and %s; %s", doubt, aloneAdvice)))
-		l.waitsAlone.Store(true)
-		addresses = l.newcomer.Others(ctx, l.caller(aboutFounding), addresses)
+		e.heldUp.Store(new(fmt.Sprintf("its disk knows of no other member, but may be an old copy, and %s; %s", doubt, aloneAdvice)))
+		e.waitsAlone.Store(true)
+		addresses = e.newcomer.Others(ctx, e.caller(aboutFounding), addresses)
 		time.Sleep(inquiryPause)
 	}
 	return nil, ctx.Err()
 }
 
 // doubtAlone returns why a disk that knows of no other member may be from before its cluster grew, or nothing.
-func (l *incarnation) doubtAlone(ctx context.Context, saved *membership.View, silent string, addresses []string) string {
-	if l.note.Cluster == l.clusterID() && l.note.Shared > int64(saved.Revision) {
+func (e *entrance) doubtAlone(ctx context.Context, saved *membership.View, silent string, addresses []string) string {
+	if e.notes.note.Cluster == e.clusterID() && e.notes.note.Shared > int64(saved.Revision) {
 		return "its --state-dir says that others have joined since, so check that the right volume is mounted"
 	}
 	if silent != "" {
 		return silent + " of --join does not answer"
 	}
-	if empty := l.newcomer.Unmounted(ctx, l.caller(aboutFounding), l.clusterID(), addresses); empty != "" {
+	if empty := e.newcomer.Unmounted(ctx, e.caller(aboutFounding), e.clusterID(), addresses); empty != "" {
 		return empty + " of --join has been a member and is now empty, so check that both volumes are mounted"
 	}
 	return ""
@@ -206,7 +247,7 @@ const aloneAdvice = "if this is the cluster's only node, and its disk is not old
 // startAlone ends the wait of catchUp, if the node is in it, and then returns once the node runs. It may not serve
 // until a recovery has rebuilt its groups. It may be called on a nil incarnation.
 func (l *incarnation) startAlone(ctx context.Context) error {
-	if l == nil || !l.waitsAlone.Load() {
+	if l == nil || !l.entrance.waitsAlone.Load() {
 		return nil
 	}
 	l.mayStartAlone.Store(true)
@@ -217,79 +258,79 @@ func (l *incarnation) startAlone(ctx context.Context) error {
 	}
 }
 
-func (l *incarnation) rejoin(
+func (e *entrance) rejoin(
 	ctx context.Context, former datadir.Identity, why string, addresses []string,
 ) (*membership.View, error) {
-	if len(addresses) == 0 || l.self.Peer == "" {
+	if len(addresses) == 0 || e.self.Peer == "" {
 		return nil, fmt.Errorf("%s cannot be used: %s; restore it, or give --join to rebuild it from other nodes",
-			l.Data, why)
+			e.Data, why)
 	}
-	l.Logger.Warn("asking for a new ID", "id", former.ID, "because", why)
-	known, err := l.join(ctx, former, addresses)
+	e.Logger.Warn("asking for a new ID", "id", former.ID, "because", why)
+	known, err := e.join(ctx, former, addresses)
 	if err == nil {
-		l.Logger.Info("set the old data aside", "in", l.dir.Previous())
+		e.Logger.Info("set the old data aside", "in", e.dir.Previous())
 	}
 	return known, err
 }
 
 // join changes nothing on the disk until the cluster has admitted the node.
-func (l *incarnation) join(ctx context.Context, former datadir.Identity, addresses []string) (*membership.View, error) {
+func (e *entrance) join(ctx context.Context, former datadir.Identity, addresses []string) (*membership.View, error) {
 	applicant := registry.Applicant{
-		Member: l.self, Cluster: former.Cluster, Former: former.ID, Answers: true, Left: l.note.Left,
-		User: l.User, Call: l.caller(aboutMembership), Logger: l.Logger,
-		HeldUp: func(why string) { l.heldUp.Store(&why) },
+		Member: e.self, Cluster: former.Cluster, Former: former.ID, Answers: true, Left: e.notes.note.Left,
+		User: e.User, Call: e.caller(aboutMembership), Logger: e.Logger,
+		HeldUp: func(why string) { e.heldUp.Store(&why) },
 	}
-	l.applying.Store(true)
-	defer l.applying.Store(false)
-	defer l.heldUp.Store(nil)
+	e.applying.Store(true)
+	defer e.applying.Store(false)
+	defer e.heldUp.Store(nil)
 	admission, err := applicant.Join(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
-	if l.joined = true; l.hasOldDisk(former.Cluster, former.ID) {
-		l.foundOld.Store(uint64(former.ID))
+	if e.joined = true; e.hasOldDisk(former.Cluster, former.ID) {
+		e.foundOld.Store(uint64(former.ID))
 	}
-	return admission.Membership, l.begin(admission, (*mvcc.Store).Flush)
+	return admission.Membership, e.begin(admission, (*mvcc.Store).Flush)
 }
 
 // begin makes the files of a new ID, with an empty log and whatever fill puts in the store.
-func (l *incarnation) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
-	l.admitted.Store(&admission)
-	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: l.Name, Site: l.site()}
+func (e *entrance) begin(admission registry.Admission, fill func(*mvcc.Store) error) error {
+	e.admitted.Store(&admission)
+	identity := datadir.Identity{Cluster: admission.Cluster, ID: admission.ID, Name: e.Name, Site: e.site()}
 	identity.Refounded = admission.Refounded
-	if former := l.identity.Load(); former != nil {
+	if former := e.identity.Load(); former != nil {
 		identity.ClientPort = former.ClientPort
 	}
-	if l.note.Cluster != 0 && l.origin().Cluster == 0 { // or a crash could leave files that the note refuses
-		if err := l.writeNote(identity.Origin()); err != nil {
+	if e.notes.note.Cluster != 0 && e.origin().Cluster == 0 { // or a crash could leave files that the note refuses
+		if err := e.notes.write(identity.Origin()); err != nil {
 			return err
 		}
 	}
-	begin := l.dir.Begin
-	if l.discards {
-		begin = l.dir.BeginAgain
+	begin := e.dir.Begin
+	if e.discards {
+		begin = e.dir.BeginAgain
 	}
 	err := begin(identity, admission.Membership, admission.Auth, func(paths datadir.Paths) error {
-		log, err := wal.Open(l.dir.FS(), paths.Log, func([]byte) error { return nil })
+		log, err := wal.Open(e.dir.FS(), paths.Log, func([]byte) error { return nil })
 		if err != nil {
 			return err
 		}
 		defer log.Close()
-		store, err := mvcc.Open(paths.Store, l.storeOptions())
+		store, err := mvcc.Open(paths.Store, e.storeOptions())
 		if err != nil {
 			return err
 		}
 		defer store.Close()
 		return fill(store)
 	})
-	l.loadRules()
+	e.loadRules()
 	if err != nil {
-		return diskError(l.Data, err)
+		return diskError(e.Data, err)
 	}
-	l.self.ID = admission.ID
-	l.behind = ""
-	l.unused.Store(!l.founded.Load())
-	l.identity.Store(&identity)
-	l.cluster.Store(admission.Cluster)
+	e.self.ID = admission.ID
+	e.behind = ""
+	e.unused.Store(!e.founded.Load())
+	e.identity.Store(&identity)
+	e.cluster.Store(admission.Cluster)
 	return nil
 }

@@ -22,32 +22,32 @@ import (
 )
 
 // awaitCluster returns once the node has joined a cluster, or has founded one because init said so.
-func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error) {
-	given, _ := l.newcomer.Addresses()
-	l.Logger.Info("waiting to join a cluster, or for `shapeshift init --sites` to found one",
-		"join", given, "peer", l.ListenPeer, "admin", l.ListenAdmin)
+func (e *entrance) awaitCluster(ctx context.Context) (*membership.View, error) {
+	given, _ := e.newcomer.Addresses()
+	e.Logger.Info("waiting to join a cluster, or for `shapeshift init --sites` to found one",
+		"join", given, "peer", e.ListenPeer, "admin", e.ListenAdmin)
 	listening, stop := context.WithCancel(ctx)
 	defer stop()
-	go l.followKnocks(listening, given)
+	go e.followKnocks(listening, given)
 	for {
-		addresses, grown := l.newcomer.Addresses()
+		addresses, grown := e.newcomer.Addresses()
 		joining, interrupt := context.WithCancel(ctx)
 		go func() {
 			select {
 			case <-grown:
-			case <-l.mayFound:
+			case <-e.mayFound:
 			case <-joining.Done():
 			}
 			interrupt()
 		}()
-		known, err := l.join(joining, datadir.Identity{}, addresses)
+		known, err := e.join(joining, datadir.Identity{}, addresses)
 		interrupt()
 		if !errors.Is(err, context.Canceled) || ctx.Err() != nil {
 			return known, err
 		}
 		select {
-		case <-l.mayFound:
-			return l.found()
+		case <-e.mayFound:
+			return e.found()
 		default:
 		}
 	}
@@ -56,17 +56,17 @@ func (l *incarnation) awaitCluster(ctx context.Context) (*membership.View, error
 // followKnocks has the node ask a member that knocks to let it in, if no --join node has a disk either.
 // While one of those is silent it does not follow, as the caller may be in a cluster that this machine has left,
 // unless the caller's cluster has removed that one.
-func (l *incarnation) followKnocks(ctx context.Context, given []string) {
-	if len(l.newcomer.Others(ctx, l.caller(aboutFounding), given)) == 0 && ctx.Err() == nil {
-		l.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
+func (e *entrance) followKnocks(ctx context.Context, given []string) {
+	if len(e.newcomer.Others(ctx, e.caller(aboutFounding), given)) == 0 && ctx.Err() == nil {
+		e.Logger.Warn("--join names only this node; name others too, or it cannot tell a lost disk from a new cluster")
 	}
 	for warnAt := time.Now().Add(knockWarningAfter); ctx.Err() == nil; time.Sleep(inquiryPause) {
-		switch k := l.recentKnock(); {
+		switch k := e.recentKnock(); {
 		case k == nil:
-		case l.newcomer.AllEmpty(ctx, l.caller(aboutFounding), given, l.retiredBy(ctx, k, given)):
-			l.newcomer.Learn(k.Peer.Peer)
-		case time.Now().After(warnAt) && ctx.Err() == nil && l.heldUp.Load() == nil:
-			l.Logger.Warn("a cluster expects a member here, but no --join node has let this one in", "caller", k.Peer.Name,
+		case e.newcomer.AllEmpty(ctx, e.caller(aboutFounding), given, e.retiredBy(ctx, k, given)):
+			e.newcomer.Learn(k.Peer.Peer)
+		case time.Now().After(warnAt) && ctx.Err() == nil && e.heldUp.Load() == nil:
+			e.Logger.Warn("a cluster expects a member here, but no --join node has let this one in", "caller", k.Peer.Name,
 				"cluster", clusterName(k.Cluster), "hint", "if that is its cluster, add "+k.Peer.Peer+" to --join")
 			warnAt = time.Now().Add(waitReminderEvery)
 		}
@@ -75,14 +75,14 @@ func (l *incarnation) followKnocks(ctx context.Context, given []string) {
 
 // retiredBy returns those of some addresses that only removed members have had, in the cluster of a knock. It returns
 // none unless that cluster has a member with this node's name and site.
-func (l *incarnation) retiredBy(ctx context.Context, k *knock, given []string) []string {
+func (e *entrance) retiredBy(ctx context.Context, k *knock, given []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
-	r := l.caller(aboutMembership).Inquire(ctx, k.Cluster, []string{k.Peer.Peer}).Membership
+	r := e.caller(aboutMembership).Inquire(ctx, k.Cluster, []string{k.Peer.Peer}).Membership
 	if r == nil {
 		return nil
 	}
-	if m, found := registry.Named(r, l.applicant.Name); !found || m.Site != l.applicant.Site {
+	if m, found := registry.Named(r, e.applicant.Name); !found || m.Site != e.applicant.Site {
 		return nil
 	}
 	var removed []string
@@ -91,38 +91,38 @@ func (l *incarnation) retiredBy(ctx context.Context, k *knock, given []string) [
 			removed = append(removed, m.Peer)
 		}
 	}
-	inUse := registry.Addresses(r, l.applicant)
+	inUse := registry.Addresses(r, e.applicant)
 	known := spellingsOf(ctx, slices.Concat(given, removed, inUse))
 	return slices.DeleteFunc(slices.Clone(given), func(a string) bool { return !known.among(a, removed) || known.among(a, inUse) })
 }
 
 // found makes a cluster, or a store, whose only member is this node.
-func (l *incarnation) found() (*membership.View, error) {
-	defaults, err := l.defaultPolicy()
+func (e *entrance) found() (*membership.View, error) {
+	defaults, err := e.defaultPolicy()
 	if err != nil {
 		return nil, err
 	}
-	if len(l.Join) == 0 && defaults.Survive != 0 {
+	if len(e.Join) == 0 && defaults.Survive != 0 {
 		return nil, errors.New("--survive: a store of one node survives no loss; give --join, and run `shapeshift init`")
 	}
-	first := registry.Founding(l.self, defaults)
+	first := registry.Founding(e.self, defaults)
 	admission := registry.Admission{Cluster: rand.Uint64() | 1, ID: first.Members[0].ID, Membership: first}
-	l.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
-	l.founded.Store(true)
-	return first, l.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID, l.expected...) })
+	e.Logger.Info("founding a cluster", "cluster", clusterName(admission.Cluster))
+	e.founded.Store(true)
+	return first, e.begin(admission, func(store *mvcc.Store) error { return host.Found(store, admission.ID, e.expected...) })
 }
 
 // initialize carries out `shapeshift init`. It may be called on a nil incarnation.
 func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest) (answer admin.Founded, err error) {
-	if l == nil || !l.identified.Load() {
+	if l == nil || !l.entrance.identified.Load() {
 		return answer, errStarting
 	}
-	nodes, err := l.claim(ctx, request)
+	nodes, err := l.entrance.claim(ctx, request)
 	if err != nil {
 		return answer, err
 	}
-	l.expected = expectedSites(request.Sites, nodes)
-	close(l.mayFound) // only one claim ever succeeds
+	l.entrance.expected = expectedSites(request.Sites, nodes)
+	close(l.entrance.mayFound) // only one claim ever succeeds
 
 	// From here on the cluster exists, so its sites are recorded even if the caller has gone.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
@@ -135,20 +135,20 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 		}
 	}
 	if !l.founded.Load() {
-		return answer, l.checkEmpty()
+		return answer, l.entrance.checkEmpty()
 	}
 	answer = admin.Founded{Cluster: clusterName(l.clusterID()), Nodes: map[string]plan.Site{}}
 	for _, m := range nodes {
 		answer.Nodes[m.Name] = m.Site
 	}
-	answer.Sites = slices.Compact(slices.Sorted(slices.Values(l.expected)))
+	answer.Sites = slices.Compact(slices.Sorted(slices.Values(l.entrance.expected)))
 	err = registry.Registry{Node: l.loop.Load()}.DeclareSites(ctx, answer.Sites)
 	if err != nil {
 		return answer, registry.Refusal(fmt.Sprintf("the cluster has been founded, but its sites were not recorded (%v); "+
 			"give each with `shapeshift site add`", err))
 	}
 	// The caller may write as soon as this returns. It is not kept waiting for nodes that have yet to be started.
-	gathered := (&membership.View{Members: nodes}).Gathered(l.expected)
+	gathered := (&membership.View{Members: nodes}).Gathered(l.entrance.expected)
 	for err = l.ready(); err != nil && gathered && ctx.Err() == nil; err = l.ready() {
 		time.Sleep(host.TickInterval)
 	}
@@ -177,8 +177,8 @@ func expectedSites(listed []plan.Site, nodes []membership.Member) (expected []pl
 
 // claim makes sure that there is no cluster, and that no other node is about to found one. It returns the
 // nodes that are to join it, and this one.
-func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
-	if err := l.checkEmpty(); err != nil {
+func (e *entrance) claim(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
+	if err := e.checkEmpty(); err != nil {
 		return nil, err
 	}
 	if len(request.Sites) == 0 {
@@ -192,26 +192,26 @@ func (l *incarnation) claim(ctx context.Context, request admin.InitRequest) ([]m
 		}
 		overrides.Replace = append(overrides.Replace, id)
 	}
-	empty, err := l.newcomer.Claim(ctx, l.caller(aboutFounding), l.applicant, overrides)
+	empty, err := e.newcomer.Claim(ctx, e.caller(aboutFounding), e.applicant, overrides)
 	if err != nil {
 		return nil, err
 	}
 	// All the nodes that were asked may have lost their disks, and then only a knock can tell of the cluster.
-	time.Sleep(knockTimeout - time.Since(l.began))
-	if knock := l.recentKnock(); knock != nil {
+	time.Sleep(knockTimeout - time.Since(e.began))
+	if knock := e.recentKnock(); knock != nil {
 		err = registry.Refusal(fmt.Sprintf("there is a cluster already: %s, at %s, is in cluster %s, and expects "+
 			"a member at this node's address", knock.Peer.Name, knock.Peer.Peer, clusterName(knock.Cluster)))
 	}
-	nodes := append(empty.Named, l.applicant)
+	nodes := append(empty.Named, e.applicant)
 	for _, m := range empty.Callers { // one of another site may be waiting for `site add`
 		if slices.Contains(request.Sites, m.Site) {
 			nodes = append(nodes, m)
 		}
 	}
 	err = cmp.Or(err, checkSites(request.Sites, nodes), checkEverySite(request, nodes), checkNoOthers(request, empty),
-		l.checkSurvive(expectedSites(request.Sites, nodes)))
+		e.checkSurvive(expectedSites(request.Sites, nodes)))
 	if err != nil {
-		l.newcomer.Abandon()
+		e.newcomer.Abandon()
 	}
 	return nodes, err
 }
@@ -232,8 +232,8 @@ func checkNoOthers(request admin.InitRequest, empty registry.Empty) error {
 
 // checkSurvive returns an error that may pass, unless the expected nodes are enough for --survive. A new cluster holds
 // writes only until it has as many voters as those allow.
-func (l *incarnation) checkSurvive(expected []plan.Site) error {
-	defaults, err := l.defaultPolicy()
+func (p *process) checkSurvive(expected []plan.Site) error {
+	defaults, err := p.defaultPolicy()
 	if err != nil {
 		return registry.Refusal(err.Error())
 	}
@@ -261,13 +261,20 @@ func checkEverySite(request admin.InitRequest, nodes []membership.Member) error 
 		"check how --sites is spelt, and start a node in each", silent)
 }
 
-func (l *incarnation) checkEmpty() error {
-	if cluster := l.clusterID(); cluster != 0 {
-		return registry.Refusal(fmt.Sprintf("there is a cluster already: %s is in cluster %s, and init is run only once",
-			l.Name, clusterName(cluster)))
+func (e *entrance) answerFounding(request []byte) ([]byte, error) {
+	if !e.identified.Load() {
+		return nil, errStarting
 	}
-	if len(l.Join) == 0 {
-		return registry.Refusal(l.Name + " is a store of one node; start a cluster's nodes with --join")
+	return e.newcomer.Answer(e.applicant, e.clusterID(), request)
+}
+
+func (e *entrance) checkEmpty() error {
+	if cluster := e.clusterID(); cluster != 0 {
+		return registry.Refusal(fmt.Sprintf("there is a cluster already: %s is in cluster %s, and init is run only once",
+			e.Name, clusterName(cluster)))
+	}
+	if len(e.Join) == 0 {
+		return registry.Refusal(e.Name + " is a store of one node; start a cluster's nodes with --join")
 	}
 	return nil
 }

@@ -44,13 +44,13 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 		left = time.Until(l.credentials.Expiry()).Seconds()
 	}
 	s.add("certificate_remaining_seconds", "Time until this node's certificate, if any, or one in its chain runs out.", left, nil)
-	held, waiting := l.answers.Usage()
+	held, waiting := l.services.answers.Usage()
 	s.add("memory_limit_bytes", "The most memory that this node is to use.", float64(l.memoryBytes()), nil)
 	s.add("answer_memory_bytes", "Memory held for answers that clients have yet to take.", float64(held), nil)
-	s.add("request_memory_bytes", "Memory held for clients' open requests.", float64(l.answers.RequestBytes()), nil)
+	s.add("request_memory_bytes", "Memory held for clients' open requests.", float64(l.services.answers.RequestBytes()), nil)
 	s.add("answers_waiting", "Requests that wait for memory for a large answer.", float64(waiting), nil)
 	aside := 0.0
-	if l.barredAside.Load() {
+	if l.cleaner.barredAside.Load() {
 		aside = 1
 	}
 	s.add("barred_data_set_aside", "Whether previous/ or evidence/ may have barred keys that this node cannot erase.", aside, nil)
@@ -63,10 +63,10 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	s.events(running.Status().Events)
 	s.traffic(l.peers.Stats(), running.Membership())
 	s.loss(l.peers, running.Membership())
-	s.gets(l.gets.Counts())
-	s.store(l.store.Metrics())
+	s.gets(l.services.gets.Counts())
+	s.store(l.storage.store.Metrics())
 	s.versions(l.peers.Versions(), running.Membership().Version)
-	s.watches(l.watches.Load())
+	s.watches(l.services.watches.Load())
 }
 
 type scrape chan<- prometheus.Metric

@@ -11,16 +11,16 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
-func (l *incarnation) newGets(running *loop.Loop) *fastget.Service {
+func (s *services) newGets(running clientLoop) *fastget.Service {
 	return fastget.New(fastget.Config{
-		Permits: running.Permits(), Clocks: loop.Clocks, Duplex: l.peers.Duplex, Answered: l.metrics.noteGets,
-		Serving: clientLoop{running, l}.mayAnswer,
+		Permits: running.Permits(), Clocks: loop.Clocks, Duplex: s.peers.Duplex, Answered: s.metrics.noteGets,
+		Serving: running.mayAnswer,
 	})
 }
 
-func (l *incarnation) serveGets(from plan.NodeID, c net.Conn) {
-	if l.loop.Load() != nil {
-		l.gets.Serve(from, c)
+func (s *services) serveGets(from plan.NodeID, c net.Conn) {
+	if s.loop.Load() != nil {
+		s.gets.Serve(from, c)
 	}
 }
 

@@ -29,8 +29,8 @@ type holdKeeper struct {
 	changes   *rate.Limiter
 }
 
-func (l *incarnation) holdKeeper(running clientLoop) holdKeeper {
-	return holdKeeper{registry.Registry{Node: running}, upkeep.Retention(l.Retention), rate.NewLimiter(holdChangesPerSecond, holdChangesInBurst)}
+func (p *process) holdKeeper(running clientLoop) holdKeeper {
+	return holdKeeper{registry.Registry{Node: running}, upkeep.Retention(p.Retention), rate.NewLimiter(holdChangesPerSecond, holdChangesInBurst)}
 }
 
 func (k holdKeeper) Set(ctx context.Context, q membership.HoldRequest) (membership.Hold, kv.Revision, error) {
@@ -49,18 +49,18 @@ func (k holdKeeper) Release(ctx context.Context, who membership.Holder, name str
 }
 
 // tendHolds lets the node go on collecting history, and records the holds that it has broken.
-func (l *incarnation) tendHolds(running *loop.Loop) {
-	for range ticks(min(upkeep.Retention(l.Retention)/confirmsPerRetention, longestUnconfirmed), running.Stopped()) {
+func (p *process) tendHolds(running *loop.Loop) {
+	for range ticks(min(upkeep.Retention(p.Retention)/confirmsPerRetention, longestUnconfirmed), running.Stopped()) {
 		if !running.Status().Serving {
 			continue
 		}
-		if err := l.confirmHolds(running); err != nil {
-			l.Logger.Debug("cannot confirm the holds", "err", err)
+		if err := p.confirmHolds(running); err != nil {
+			p.Logger.Debug("cannot confirm the holds", "err", err)
 		}
 	}
 }
 
-func (l *incarnation) confirmHolds(running *loop.Loop) error {
+func (p *process) confirmHolds(running *loop.Loop) error {
 	ctx, cancel := context.WithTimeout(context.Background(), taskTimeout)
 	defer cancel()
 	records := registry.Registry{Node: running}
@@ -78,7 +78,7 @@ func (l *incarnation) confirmHolds(running *loop.Loop) error {
 			return err
 		}
 		if broke {
-			l.Logger.Warn("a hold on history is broken", "hold", s.Hold.Title(), "because", s.Why.String())
+			p.Logger.Warn("a hold on history is broken", "hold", s.Hold.Title(), "because", s.Why.String())
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	"github.com/shapeshift-kv/shapeshift/internal/server/hot"
+	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
 // aboutHot is the topic of a sampleRequest.
@@ -26,20 +27,16 @@ func (r *sampleRequest) Code(c *codec.Coder) {
 	codec.String(c, 2, &r.Site)
 }
 
-func (l *incarnation) answerHot(ctx context.Context, data []byte) ([]byte, error) {
+func (m *localMember) answerHot(ctx context.Context, running *loop.Loop, data []byte) ([]byte, error) {
 	var request sampleRequest
 	if err := codec.Unmarshal(data, &request); err != nil {
 		return nil, err
 	}
-	running, err := l.running()
-	if err != nil {
-		return nil, err
-	}
-	if request.Cluster != l.clusterID() {
+	if request.Cluster != m.clusterID() {
 		return nil, errors.New("this node is in another cluster")
 	}
 	policies := func() policy.Table { return running.Membership().Policies }
-	report, err := l.metrics.hot.Sample(ctx, hot.Window, policies, request.Site, l.self.Site)
+	report, err := m.metrics.hot.Sample(ctx, hot.Window, policies, request.Site, m.self.Site)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +53,7 @@ func (p *process) sample(ctx context.Context, m membership.Member) (*hot.Report,
 	var answer []byte
 	request := codec.Marshal(&sampleRequest{l.clusterID(), l.self.Site})
 	if m.ID == running.Self() {
-		answer, err = l.answerHot(ctx, request)
+		answer, err = l.answerHot(ctx, running, request)
 	} else {
 		answer, err = l.caller(aboutHot)(ctx, l.peers.Follow(m.Peer), request)
 	}

@@ -18,11 +18,18 @@ import (
 )
 
 func (p *process) lessor(running *loop.Loop) *lessor.Lessor {
-	return lessor.New(leasing{clientLoop{running, p.incarnation.Load()}})
+	l := p.incarnation.Load()
+	if l == nil { // the loop has stopped since the caller got it
+		l = newIncarnation(p)
+	}
+	return lessor.New(leasing{l.clientLoop(running), l.services})
 }
 
 // leasing is the node as package lessor sees it.
-type leasing struct{ clientLoop }
+type leasing struct {
+	clientLoop
+	services *services
+}
 
 func (n leasing) Groups(ctx context.Context, span keys.Span) []keys.Span {
 	spans, _ := loop.Read(ctx, n.Loop, func(h *host.Host) (spans []keys.Span) {
@@ -41,7 +48,7 @@ func (n leasing) Failing(ctx context.Context, id plan.NodeID) bool {
 
 // Serves is false while the node has no lease on the rules of Auth, without which it permits nobody anything.
 func (n leasing) Serves() bool {
-	return n.incarnation.guard.Allows(auth.Caller{Operator: true}, auth.AsNamed)
+	return n.services.guard.Allows(auth.Caller{Operator: true}, auth.AsNamed)
 }
 
 // aboutLease is the topic of a keeperCall.
@@ -62,12 +69,12 @@ func (k *keeperCall) Code(c *codec.Coder) {
 }
 
 func (n leasing) AskKeeper(ctx context.Context, keeper plan.NodeID, ids []int64) []time.Duration {
-	members, l := n.Membership().Members, n.incarnation
+	members, s := n.Membership().Members, n.services
 	i := slices.IndexFunc(members, func(m membership.Member) bool { return m.ID == keeper })
 	if i < 0 {
 		return nil
 	}
-	data, err := l.caller(aboutLease)(ctx, l.peers.Follow(members[i].Peer), codec.Marshal(&keeperCall{cluster: l.clusterID(), leases: ids}))
+	data, err := s.caller(aboutLease)(ctx, s.peers.Follow(members[i].Peer), codec.Marshal(&keeperCall{cluster: s.clusterID(), leases: ids}))
 	var answer keeperCall
 	if err != nil || codec.Unmarshal(data, &answer) != nil {
 		return nil
@@ -75,15 +82,15 @@ func (n leasing) AskKeeper(ctx context.Context, keeper plan.NodeID, ids []int64)
 	return answer.quiet
 }
 
-func (l *incarnation) answerAsKeeper(data []byte) ([]byte, error) {
+func (s *services) answerAsKeeper(data []byte) ([]byte, error) {
 	var call keeperCall
 	if err := codec.Unmarshal(data, &call); err != nil {
 		return nil, err
 	}
-	if l.loop.Load() == nil || call.cluster != l.clusterID() {
+	if s.loop.Load() == nil || call.cluster != s.clusterID() {
 		return nil, errStarting
 	}
-	return codec.Marshal(&keeperCall{quiet: l.leases.Quiet(call.leases)}), nil
+	return codec.Marshal(&keeperCall{quiet: s.leases.Quiet(call.leases)}), nil
 }
 
 func (n leasing) UseFeeds(ctx context.Context, use func(*feed.Subscriber)) error {

@@ -11,7 +11,7 @@ import (
 )
 
 // renewLoans keeps up the node's part of the pool of revisions. Without that it has only its slot's fixed share.
-func (l *incarnation) renewLoans(running *loop.Loop) {
+func (p *process) renewLoans(running *loop.Loop) {
 	for pause := taskInterval; ; {
 		select {
 		case <-time.After(pause):
@@ -23,7 +23,7 @@ func (l *incarnation) renewLoans(running *loop.Loop) {
 		}
 		pause = clock.LoanTerm / 6
 		if err := renewLoan(running); err != nil {
-			l.Logger.Debug("cannot renew the loan of revisions", "err", err)
+			p.Logger.Debug("cannot renew the loan of revisions", "err", err)
 		}
 	}
 }

@@ -28,17 +28,17 @@ func hideNames(ctx context.Context, running *loop.Loop, nth int) (next int) {
 }
 
 // leasesName reports whether the index of leases names some keys, in any version that the store still has.
-func (l *incarnation) leasesName(barred keys.Set) bool {
+func (c *cleaner) leasesName(barred keys.Set) bool {
 	if len(barred) == 0 {
 		return false
 	}
-	found, err := l.store.HasVersion(ttl.Index, func(row string, value []byte) bool { return ttl.Names(row, value, barred) })
+	found, err := c.store.HasVersion(ttl.Index, func(row string, value []byte) bool { return ttl.Names(row, value, barred) })
 	return found || err != nil
 }
 
 // shedRecords has the node's replicas forget the transactions that may name some keys, which a membership had barred by a
 // revision. It reports whether it found any.
-func (l *incarnation) shedRecords(ctx context.Context, running *loop.Loop, barred keys.Set, by kv.Revision) bool {
+func (c *cleaner) shedRecords(ctx context.Context, running *loop.Loop, barred keys.Set, by kv.Revision) bool {
 	by += clock.Revisions(liveness.MemberLeaseTerm) // a coordinator may hear of the policy late
 	groups := make(map[plan.NodeID][]string)
 	found := func(coordinator plan.NodeID, start string) {
@@ -53,6 +53,6 @@ func (l *incarnation) shedRecords(ctx context.Context, running *loop.Loop, barre
 		}
 		nth = next
 	}
-	l.census(running).Touch(ctx, groups)
+	c.census(running).Touch(ctx, groups)
 	return len(groups) > 0
 }

@@ -6,6 +6,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/datadir"
@@ -31,103 +32,137 @@ func (c *Config) stateDir() (string, error) {
 	return filepath.Join(home, ".local", "state", "shapeshift"), err
 }
 
-// readNote loads the note. One that cannot be read matters only if the data directory cannot replace it.
-func (l *incarnation) readNote(identity datadir.Identity) error {
-	dir, err := l.stateDir()
+// A noteKeeper keeps that note, and the identity in the data directory, in step.
+type noteKeeper struct {
+	*localMember
+	mu   sync.Mutex        // held to change either, once the loop runs
+	file *datadir.NoteFile // nil in a store of one node that can keep none
+	note datadir.Note
+}
+
+// read loads the note. One that cannot be read matters only if the data directory cannot replace it.
+func (n *noteKeeper) read(identity datadir.Identity) error {
+	dir, err := n.stateDir()
 	if err == nil {
-		l.noteFile, err = datadir.OpenNote(dir, l.Data)
+		n.file, err = datadir.OpenNote(dir, n.Data)
 	}
 	if err == nil && identity.Cluster == 0 {
-		err = l.noteFile.CheckWritable()
+		err = n.file.CheckWritable()
 	}
 	if err != nil {
-		l.noteFile = nil
-		return l.withoutNote(err, identity.Cluster)
+		n.file = nil
+		return n.withoutNote(err, identity.Cluster)
 	}
-	if l.note, err = l.noteFile.Read(); err != nil && identity.Cluster == 0 {
+	if n.note, err = n.file.Read(); err != nil && identity.Cluster == 0 {
 		return fmt.Errorf("%s is empty, and the note of its cluster cannot be read: %w; mount its volume, "+
-			"or if that is gone, delete the note", l.Data, err)
+			"or if that is gone, delete the note", n.Data, err)
 	}
-	if err := l.checkNotLeft(identity.Origin()); err != nil || l.self.Peer != "" && identity.Cluster == 0 {
+	if err := n.checkNotLeft(identity.Origin()); err != nil || n.self.Peer != "" && identity.Cluster == 0 {
 		return err
 	}
-	return l.checkNotedStore(identity)
+	return n.checkNotedStore(identity)
 }
 
 // checkNotedStore refuses any directory but that of the store in the note. The node's volume may be missing, and what
 // it has found be whatever lies under the mount point. Its peers may have found the same.
-func (l *incarnation) checkNotedStore(identity datadir.Identity) error {
-	noted, origin := l.note.Cluster, identity.Origin()
+func (n *noteKeeper) checkNotedStore(identity datadir.Identity) error {
+	noted, origin := n.note.Cluster, identity.Origin()
 	switch {
 	case noted == 0 || noted == origin.Cluster || slices.Contains(slices.Concat(origin.Left, origin.Leaving), noted):
 		return nil
 	case origin.Cluster == 0:
 		return fmt.Errorf("%s is empty, but has held the store %s; mount its volume, or put its files back. "+
-			"To start a new, empty store there, delete %s", l.Data, clusterName(noted), l.noteFile.Path())
-	case origin.Cluster == l.note.Rival:
+			"To start a new, empty store there, delete %s", n.Data, clusterName(noted), n.file.Path())
+	case origin.Cluster == n.note.Rival:
 		return nil
 	}
 	return fmt.Errorf("%s holds the store %s, but last held %s; mount that one's volume, or put its files back. "+
-		"To serve this one instead, delete %s", l.Data, clusterName(origin.Cluster), clusterName(noted), l.noteFile.Path())
+		"To serve this one instead, delete %s", n.Data, clusterName(origin.Cluster), clusterName(noted), n.file.Path())
 }
 
-// writeNote brings the note up to date. The node must take no part in its cluster before then.
-func (l *incarnation) writeNote(origin membership.Origin) error {
-	if l.noteFile == nil || l.note.Cluster == origin.Cluster && len(l.note.Left) >= len(origin.Left) {
+// write brings the note up to date. The node must take no part in its cluster before then.
+func (n *noteKeeper) write(origin membership.Origin) error {
+	if n.file == nil || n.note.Cluster == origin.Cluster && len(n.note.Left) >= len(origin.Left) {
 		return nil
 	}
-	l.note = datadir.Note{Cluster: origin.Cluster, Left: origin.Left}
-	if err := l.noteFile.Write(l.note); err != nil {
-		return l.withoutNote(err, origin.Cluster)
+	n.note = datadir.Note{Cluster: origin.Cluster, Left: origin.Left}
+	if err := n.file.Write(n.note); err != nil {
+		return n.withoutNote(err, origin.Cluster)
 	}
 	return nil
 }
 
 // noteShared has the note follow a membership that has been saved, after the one that was saved last, if any.
-func (l *incarnation) noteShared(last, saved *membership.View) {
-	l.updating.Lock()
-	defer l.updating.Unlock()
-	shared := min(l.note.Shared, int64(saved.Revision))
+func (n *noteKeeper) noteShared(last, saved *membership.View) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	shared := min(n.note.Shared, int64(saved.Revision))
 	if hasPeers(saved) && (last == nil || !hasPeers(last)) {
 		shared = int64(saved.Revision)
 	}
-	if l.noteFile != nil && shared != l.note.Shared {
-		l.note.Shared = shared
-		l.rewriteNote()
+	if n.file != nil && shared != n.note.Shared {
+		n.note.Shared = shared
+		n.rewrite()
 	}
 }
 
 // noteRival records the cluster that has the better claim to this node, or that none has. The next start may be on a disk
 // of that cluster, and otherwise asks it before serving.
-func (l *incarnation) noteRival(cluster uint64, peers []string) {
-	l.updating.Lock()
-	defer l.updating.Unlock()
-	if l.noteFile != nil && cluster|l.note.Rival != 0 {
-		l.note.Rival, l.note.RivalPeers = cluster, peers
-		l.rewriteNote()
+func (n *noteKeeper) noteRival(cluster uint64, peers []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.file != nil && cluster|n.note.Rival != 0 {
+		n.note.Rival, n.note.RivalPeers = cluster, peers
+		n.rewrite()
 	}
 }
 
-func (l *incarnation) notedRivalPeers() []string {
-	l.updating.Lock()
-	defer l.updating.Unlock()
-	return l.note.RivalPeers
+func (n *noteKeeper) notedRivalPeers() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.note.RivalPeers
 }
 
-func (l *incarnation) rewriteNote() {
-	if err := l.noteFile.Write(l.note); err != nil {
-		l.Logger.Warn("cannot write the note in --state-dir", "err", err)
+func (n *noteKeeper) rewrite() {
+	if err := n.file.Write(n.note); err != nil {
+		n.Logger.Warn("cannot write the note in --state-dir", "err", err)
 	}
 }
 
 // withoutNote returns why a node that cannot keep a note must stop. A lone node that has its store may serve that,
 // since it will found no other while the note cannot be kept.
-func (l *incarnation) withoutNote(cause error, cluster uint64) error {
+func (n *noteKeeper) withoutNote(cause error, cluster uint64) error {
 	err := fmt.Errorf("cannot keep a note of this node's cluster: %w; give --state-dir a directory that the node can "+
 		"write to, off the data volume", cause)
-	if l.self.Peer != "" || cluster == 0 || l.founded.Load() {
+	if n.self.Peer != "" || cluster == 0 || n.founded.Load() {
 		return err
 	}
-	l.Logger.Warn(err.Error())
+	n.Logger.Warn(err.Error())
 	return nil
+}
+
+// updateIdentity changes the identity on the disk, and then the note.
+func (n *noteKeeper) updateIdentity(change func(*datadir.Identity)) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	identity, err := n.dir.UpdateIdentity(change)
+	if err != nil {
+		err = diskError(n.Data, err)
+	} else {
+		n.identity.Store(&identity)
+		err = n.write(identity.Origin())
+	}
+	if err != nil {
+		n.loop.Load().Halt(err) // the disk may have either identity
+	}
+	return err
+}
+
+// checkNotLeft refuses a disk from before a recovery in which this machine left that disk's store.
+func (n *noteKeeper) checkNotLeft(disk membership.Origin) error {
+	if !(membership.Origin{Cluster: n.note.Cluster, Left: n.note.Left}).Supersedes(disk) {
+		return nil
+	}
+	return fmt.Errorf("%s is an old copy, of cluster %s, which this node has left by a recovery; put back its present disk, "+
+		"or an empty one. Only to go back to the old store, delete %s", n.Data, clusterName(disk.Cluster), n.file.Path())
 }

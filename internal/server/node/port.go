@@ -20,34 +20,37 @@ import (
 
 // A clientPort is the listener for clients. While it is shut, nothing is bound, and Accept waits.
 type clientPort struct {
-	mu               sync.Mutex
-	bound            net.Listener // nil while it is shut
-	listen, announce string
-	settled          chan struct{} // closed once it is open, or has been closed
-	closed           bool
+	*localMember
+	notes *noteKeeper
+
+	mu                sync.Mutex
+	bound             net.Listener  // nil while it is shut
+	address, announce string        // that it listens on, and that it advertises
+	settled           chan struct{} // closed once it is open, or has been closed
+	closed            bool
 }
 
 // openClientPort takes over the listener of --listen-client, once the node knows which store it is in.
 func (l *incarnation) openClientPort(configured net.Listener) (*clientPort, error) {
-	c := &clientPort{listen: l.ListenClient, announce: l.self.Client, settled: make(chan struct{})}
+	c := &clientPort{localMember: l.localMember, notes: l.notes, address: l.ListenClient, announce: l.self.Client, settled: make(chan struct{})}
 	defer l.port.Store(c)
 	if !l.origin().Refuses(c.numbers()...) {
-		c.open(configured, c.listen, c.announce)
+		c.open(configured, c.address, c.announce)
 		return c, nil
 	}
 	configured.Close()
 	moved := l.identity.Load().ClientPort
 	if moved == 0 || l.origin().Refuses(moved) {
-		l.Logger.Warn("taking no clients", "because", l.errOldPort())
+		l.Logger.Warn("taking no clients", "because", c.errOldPort())
 		return c, nil
 	}
-	return c, l.bindClientPort(c, moved, func() error { return nil })
+	return c, c.bind(moved, func() error { return nil })
 }
 
-// bindClientPort opens c on another port, if that can be bound and save then succeeds.
-func (l *incarnation) bindClientPort(c *clientPort, port uint16, save func() error) error {
-	address := withPort(c.listen, port)
-	listener, err := l.listen("listen-client", &address)
+// bind opens c on another port, if that can be bound and save then succeeds.
+func (c *clientPort) bind(port uint16, save func() error) error {
+	address := withPort(c.address, port)
+	listener, err := c.listen("listen-client", &address)
 	if err != nil {
 		return registry.Refusal(err.Error())
 	}
@@ -56,34 +59,21 @@ func (l *incarnation) bindClientPort(c *clientPort, port uint16, save func() err
 		return err
 	}
 	c.open(listener, address, withPort(c.announce, port))
-	l.Logger.Info("listening for clients on a new port", "client", address, "instead_of", l.ListenClient)
+	c.Logger.Info("listening for clients on a new port", "client", address, "instead_of", c.ListenClient)
 	return nil
 }
 
-// moveClientPort carries out `shapeshift listen`. It may be called on a nil incarnation.
-func (l *incarnation) moveClientPort(port uint16) (admin.Listening, error) {
-	running, err := l.running()
-	if err != nil {
-		return admin.Listening{}, err
-	}
-	listening, err := l.takeClientPort(port)
-	if err == nil {
-		l.publishClientPort(running)
-	}
-	return listening, err
-}
-
-// publishClientPort waits, while the node serves, until every member that answers lists its client address. If this node
+// publish waits, while the node serves, until every member that answers lists its client address. If this node
 // is then lost, a store that they found refuses that port too.
-func (l *incarnation) publishClientPort(running *loop.Loop) {
+func (c *clientPort) publish(running *loop.Loop) {
 	ctx, cancel := context.WithTimeout(context.Background(), taskTimeout)
 	defer cancel()
-	self := l.member()
+	self := c.member()
 	var peers sync.WaitGroup
 	for _, address := range registry.Addresses(running.Membership(), self) {
 		peers.Go(func() {
 			for running.Status().Serving && sleep(ctx, taskInterval) {
-				theirs := l.caller(aboutMembership).Inquire(ctx, l.clusterID(), []string{address}).Membership
+				theirs := c.caller(aboutMembership).Inquire(ctx, c.clusterID(), []string{address}).Membership
 				if theirs == nil {
 					return
 				}
@@ -96,9 +86,9 @@ func (l *incarnation) publishClientPort(running *loop.Loop) {
 	peers.Wait()
 }
 
-// takeClientPort opens a port and saves it. It stands in for an old one at every later start.
-func (l *incarnation) takeClientPort(port uint16) (admin.Listening, error) {
-	c, origin := l.port.Load(), l.origin()
+// take opens a port and saves it. It stands in for an old one at every later start.
+func (c *clientPort) take(port uint16) (admin.Listening, error) {
+	origin := c.origin()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var err error
@@ -110,38 +100,38 @@ func (l *incarnation) takeClientPort(port uint16) (admin.Listening, error) {
 	case port == 0 || origin.Refuses(port):
 		err = registry.Refusal(fmt.Sprintf("give a --port that the old store did not use; it had %v", origin.OldPorts))
 	case c.bound == nil:
-		err = l.bindClientPort(c, port, func() error {
-			return l.updateIdentity(func(id *datadir.Identity) { id.ClientPort = port })
+		err = c.bind(port, func() error {
+			return c.notes.updateIdentity(func(id *datadir.Identity) { id.ClientPort = port })
 		})
-	case c.listen != withPort(c.listen, port):
+	case c.address != withPort(c.address, port):
 		err = registry.Refusal(fmt.Sprintf("%s already takes clients at %s; to change that, restart it with another "+
-			"--listen-client", l.Name, c.listen))
+			"--listen-client", c.Name, c.address))
 	}
-	return admin.Listening{Name: l.Name, Client: c.announce}, err
+	return admin.Listening{Name: c.Name, Client: c.announce}, err
 }
 
-// checkClientPort returns why the node takes no clients in its new store, if it takes none.
-func (l *incarnation) checkClientPort() error {
+// check returns why the node takes no clients in its new store, if it takes none. The port may be nil.
+func (c *clientPort) check() error {
 	switch {
-	case l == nil || l.port.Load() == nil:
-	case l.origin().Unfinished():
+	case c == nil:
+	case c.origin().Unfinished():
 		return errUnfinished
-	case l.origin().Refuses(l.port.Load().numbers()...):
-		return l.errOldPort()
+	case c.origin().Refuses(c.numbers()...):
+		return c.errOldPort()
 	}
 	return nil
 }
 
-func (l *incarnation) errOldPort() error {
+func (c *clientPort) errOldPort() error {
 	return fmt.Errorf("this node is in a new store, and takes no clients on a port of the old one; run "+
 		"`shapeshift listen --admin %s --port PORT`, or restart it with new ports in --listen-client and --advertise-client",
-		cmp.Or(l.self.Admin, "ADDRESS"))
+		cmp.Or(c.self.Admin, "ADDRESS"))
 }
 
 // member returns the node as the membership should have it.
-func (l *incarnation) member() membership.Member {
-	m := l.self
-	_, m.Client = l.port.Load().addresses()
+func (c *clientPort) member() membership.Member {
+	m := c.self
+	_, m.Client = c.addresses()
 	return m
 }
 
@@ -152,14 +142,14 @@ func withPort(address string, port uint16) string {
 
 // open is called once at most, with c.mu held if c is shared.
 func (c *clientPort) open(bound net.Listener, listen, announce string) {
-	c.bound, c.listen, c.announce = bound, listen, announce
+	c.bound, c.address, c.announce = bound, listen, announce
 	close(c.settled)
 }
 
 func (c *clientPort) addresses() (listen, announce string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.listen, c.announce
+	return c.address, c.announce
 }
 
 func (c *clientPort) numbers() []uint16 { return membership.Ports(c.addresses()) }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -24,13 +25,14 @@ const succeedEvery = 200 * time.Millisecond
 
 var errSucceeding = errors.New("the node serves, but some groups have yet to replace the replicas of its old disk; stop no other node")
 
-// succeed runs until every group has replaced the earlier IDs of the node's name, or none has for countPatience.
-func (l *incarnation) succeed(running *loop.Loop) {
-	defer l.succeeding.Store(false)
-	defer l.foundOld.Store(0)
+// succeed runs until every group has replaced the earlier IDs of the node's name, or none has for countPatience. It clears
+// foundOld once no group counts on that ID.
+func (r *readiness) succeed(running *loop.Loop, foundOld *atomic.Uint64) {
+	defer r.succeeding.Store(false)
+	defer foundOld.Store(0)
 	var former plan.Nodes
 	for _, m := range running.Membership().Members {
-		if l.joined && m.Name == l.Name && m.Standing == membership.Removed {
+		if r.joined && m.Name == r.Name && m.Standing == membership.Removed {
 			former = former.With(m.ID)
 		}
 	}
@@ -39,20 +41,20 @@ func (l *incarnation) succeed(running *loop.Loop) {
 	}
 	ctx, began := untilHalted(running), time.Now()
 	var w countWait
-	succession := census.Succession{Removed: former, Successor: l.self.ID}
+	succession := census.Succession{Removed: former, Successor: r.self.ID}
 	for {
-		roll := l.census(running).RollCall(ctx)
+		roll := r.census(running).RollCall(ctx)
 		groups, stuck := roll.CountingOn(former)
-		heard := slices.ContainsFunc(roll.Replicas, func(r wire.ReplicaStatus) bool { return r.Node != l.self.ID })
+		heard := slices.ContainsFunc(roll.Replicas, func(s wire.ReplicaStatus) bool { return s.Node != r.self.ID })
 		if heard && len(groups)+len(stuck) == 0 || time.Since(began) >= countPatience {
-			l.foundOld.Store(0)
+			foundOld.Store(0)
 		}
 		local, _ := loop.Read(ctx, running, (*host.Host).Uncounted) // an error only hides progress, for one round
 		left := host.Uncounted{Groups: len(groups) + succession.Left(roll), Receiving: local.Receiving}
 		if heard && w.over(left, time.Now()) || !heard && time.Since(began) >= countPatience {
-			l.succeeding.Store(false)
+			r.succeeding.Store(false)
 		}
-		if !l.succeeding.Load() && l.foundOld.Load() == 0 {
+		if !r.succeeding.Load() && foundOld.Load() == 0 {
 			return
 		}
 		select {

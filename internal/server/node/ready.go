@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -32,8 +33,23 @@ const (
 	countPatience = time.Minute
 )
 
-// watchReadiness runs until the loop stops.
-func (l *incarnation) watchReadiness(running *loop.Loop) {
+// readiness keeps track of those two reasons, and of the one in predecessor.go.
+type readiness struct {
+	*localMember
+	outage     atomic.Pointer[error] // why no key can be served, while that is known
+	uncounted  atomic.Pointer[error] // why the node cannot yet stand in for another; nil from when it can
+	succeeding atomic.Bool           // groups that are up have yet to replace an earlier ID of its name
+}
+
+// begin is called as the loop starts.
+func (r *readiness) begin() {
+	r.outage.Store(&errStarting) // until one of its replicas works, or a census finds a group that does
+	r.uncounted.Store(&errStarting)
+	r.succeeding.Store(r.joined)
+}
+
+// watch runs until the loop stops.
+func (r *readiness) watch(running *loop.Loop) {
 	ctx := untilHalted(running)
 	var counting countWait
 	var askAt time.Time // zero unless the node is stranded
@@ -44,15 +60,15 @@ func (l *incarnation) watchReadiness(running *loop.Loop) {
 			askAt = time.Time{}
 		case !status.Stranded:
 			askAt = time.Time{}
-			l.outage.Store(nil)
+			r.outage.Store(nil)
 		case askAt.IsZero():
 			askAt = time.Now().Add(stuckAfter)
 		case time.Now().After(askAt):
-			l.lookForOutage(ctx, running)
+			r.lookForOutage(ctx, running)
 			askAt = time.Now().Add(outageEvery)
 		}
-		if status.Serving && l.outage.Load() == nil && l.uncounted.Load() != nil {
-			l.lookAtChecks(ctx, running, &counting)
+		if status.Serving && r.outage.Load() == nil && r.uncounted.Load() != nil {
+			r.lookAtChecks(ctx, running, &counting)
 		}
 	}
 }
@@ -84,32 +100,32 @@ func untilHalted(running *loop.Loop) context.Context {
 	return ctx
 }
 
-func (l *incarnation) lookForOutage(ctx context.Context, running *loop.Loop) {
-	groups, err := l.census(running).Groups(ctx, keys.Users)
+func (r *readiness) lookForOutage(ctx context.Context, running *loop.Loop) {
+	groups, err := r.census(running).Groups(ctx, keys.Users)
 	switch {
 	case err != nil:
 	case slices.ContainsFunc(groups, func(g census.Group) bool { return !g.Down }):
-		l.outage.Store(nil)
+		r.outage.Store(nil)
 	default:
-		l.outage.Store(new(everyGroupDown(groups[0].Blocker, running.Membership())))
+		r.outage.Store(new(everyGroupDown(groups[0].Blocker, running.Membership())))
 	}
 }
 
-func (l *incarnation) lookAtChecks(ctx context.Context, running *loop.Loop, w *countWait) {
+func (r *readiness) lookAtChecks(ctx context.Context, running *loop.Loop, w *countWait) {
 	u, err := loop.Read(ctx, running, (*host.Host).Uncounted)
 	if err != nil {
 		return
 	}
 	if !w.over(u, time.Now()) {
-		l.uncounted.Store(new(fmt.Errorf("the node serves, but does not yet count as a voter in %d groups; stop no other node",
+		r.uncounted.Store(new(fmt.Errorf("the node serves, but does not yet count as a voter in %d groups; stop no other node",
 			u.Groups+u.Stuck)))
 		return
 	}
 	if u.Groups+u.Stuck > 0 {
-		l.Logger.Warn("ready, though some replicas do not count as voters; see `shapeshift groups` before stopping another node",
+		r.Logger.Warn("ready, though some replicas do not count as voters; see `shapeshift groups` before stopping another node",
 			"groups", u.Groups+u.Stuck)
 	}
-	l.uncounted.Store(nil)
+	r.uncounted.Store(nil)
 }
 
 // A countWait is the wait of a node that has started for its replicas to count as voters.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -13,6 +14,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/wal"
 )
 
 const (
@@ -31,27 +34,36 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// A cleaner removes from the disk what the node no longer needs, or may no longer keep.
+type cleaner struct {
+	*localMember
+	log   *wal.Log
+	store *mvcc.Store
+	// barredAside is set while previous/ or evidence/ may have barred keys that cannot be erased. See aside.go.
+	barredAside atomic.Bool
+}
+
 // reclaimSpace gives back the room of deleted data while the node is too quiet for writes to do so. It runs until the
 // loop stops. Here and below, an error is the end of the loop or the store's own failure, which tend reports.
-func (l *incarnation) reclaimSpace(running *loop.Loop) {
+func (c *cleaner) reclaimSpace(running *loop.Loop) {
 	for ctx := untilHalted(running); sleep(ctx, reclaimInterval); {
-		if freed, _ := l.store.Reclaim(ctx); freed {
-			_ = l.scrubLog(ctx, running)
-			_ = l.store.Tidy(ctx) // it may have a link to a file that the log has just removed
+		if freed, _ := c.store.Reclaim(ctx); freed {
+			_ = c.scrubLog(ctx, running)
+			_ = c.store.Tidy(ctx) // it may have a link to a file that the log has just removed
 		}
 	}
 }
 
 // tidySegments has the store give up the segments that it has borrowed from the log. It runs until the loop stops.
-func (l *incarnation) tidySegments(running *loop.Loop) {
+func (c *cleaner) tidySegments(running *loop.Loop) {
 	for ctx := untilHalted(running); sleep(ctx, reclaimInterval); {
-		_ = l.store.Tidy(ctx)
+		_ = c.store.Tidy(ctx)
 	}
 }
 
 // scrubLog returns once the log's files have only what the node's replicas have yet to save.
-func (l *incarnation) scrubLog(ctx context.Context, running *loop.Loop) (err error) {
-	for l.log.Scrub(); l.log.Scrubbing() && err == nil; sleep(ctx, time.Second) {
+func (c *cleaner) scrubLog(ctx context.Context, running *loop.Loop) (err error) {
+	for c.log.Scrub(); c.log.Scrubbing() && err == nil; sleep(ctx, time.Second) {
 		err = running.Do(ctx, func(h *host.Host, done func(error)) {
 			h.RequestCheckpoint()
 			done(nil)
@@ -63,59 +75,59 @@ func (l *incarnation) scrubLog(ctx context.Context, running *loop.Loop) (err err
 // eraseBarred removes from the disk the keys that policies bar from the node's site, once it has no replica of them. It
 // goes by the policies and not by the removal of a replica, so it also covers one that left earlier, and a restart
 // half-way. It runs until the loop stops.
-func (l *incarnation) eraseBarred(running *loop.Loop) {
+func (c *cleaner) eraseBarred(running *loop.Loop) {
 	ctx := untilHalted(running)
 	var err error
 	var before, unwanted keys.Set
 	var barredBy kv.Revision // the unwanted keys were
 	named := false           // a prepare record has had their names since they were erased
 	valuesGone := false      // the last erasure has succeeded
-	aside := asideErasure{due: l.dir.HasSetAside()}
+	aside := asideErasure{due: c.dir.HasSetAside()}
 	for nth := 0; err == nil && sleep(ctx, eraseInterval); before = unwanted {
 		nth = hideNames(ctx, running, nth) // in every site, since snapshots carry ties
-		if unwanted, err = l.unwantedKeys(ctx, running); err != nil {
+		if unwanted, err = c.unwantedKeys(ctx, running); err != nil {
 			return
 		}
 		if !slices.Equal(unwanted, before) {
 			barredBy = running.Membership().Revision
 		}
-		erased := l.store.Erased()
-		stillNamed := l.shedRecords(ctx, running, unwanted, barredBy) || l.leasesName(unwanted.Without(erased))
+		erased := c.store.Erased()
+		stillNamed := c.shedRecords(ctx, running, unwanted, barredBy) || c.leasesName(unwanted.Without(erased))
 		if named && !stillNamed { // the values did not wait for that, so the files are rewritten once more
-			if err = l.store.ForgetErased(erased); err != nil {
+			if err = c.store.ForgetErased(erased); err != nil {
 				return
 			}
 			erased = nil
 		}
 		if allowed := erased.Without(unwanted); len(allowed) > 0 { // other groups' transactions may now name them
-			err = errors.Join(l.store.ForgetErased(allowed), l.store.FlushGently())
+			err = errors.Join(c.store.ForgetErased(allowed), c.store.FlushGently())
 		}
 		due := unwanted.Without(erased)
-		awaitsNames := stillNamed && valuesGone && len(due.Without(l.store.LastErased())) == 0
+		awaitsNames := stillNamed && valuesGone && len(due.Without(c.store.LastErased())) == 0
 		if len(due) > 0 && slices.Equal(unwanted, before) && !awaitsNames {
 			// An erasure that leaves names is not recorded, so no restart forgets that another must follow.
-			valuesGone, aside = l.erase(ctx, running, due), asideErasure{due: true}
+			valuesGone, aside = c.erase(ctx, running, due), asideErasure{due: true}
 			if valuesGone && !stillNamed {
-				err = errors.Join(err, l.store.NoteErased(), l.store.FlushGently())
+				err = errors.Join(err, c.store.NoteErased(), c.store.FlushGently())
 			}
 		}
-		switch left := unwanted.Without(l.store.Erased()); {
+		switch left := unwanted.Without(c.store.Erased()); {
 		case len(unwanted) == 0:
-			l.barredAside.Store(false)
+			c.barredAside.Store(false)
 		case !aside.due:
 		case len(left) == 0 && !stillNamed:
-			l.eraseAside(ctx, running, &aside, unwanted, "erased the barred keys")
-		case valuesGone && len(left.Without(l.store.LastErased())) == 0:
-			l.eraseAside(ctx, running, &aside, unwanted,
+			c.eraseAside(ctx, running, &aside, unwanted, "erased the barred keys")
+		case valuesGone && len(left.Without(c.store.LastErased())) == 0:
+			c.eraseAside(ctx, running, &aside, unwanted,
 				"erased the barred values, and will erase again once no transaction or lease names their keys")
 		}
-		named = stillNamed && len(l.store.Erased()) > 0
+		named = stillNamed && len(c.store.Erased()) > 0
 	}
 }
 
 // erase rids the store and the log of some keys, and reports whether it has.
-func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Set) bool {
-	l.Logger.Info("erasing keys that a policy bars from this site", "ranges", len(set))
+func (c *cleaner) erase(ctx context.Context, running *loop.Loop, set keys.Set) bool {
+	c.Logger.Info("erasing keys that a policy bars from this site", "ranges", len(set))
 	for nth := hideNames(ctx, running, 0); nth != 0; {
 		nth = hideNames(ctx, running, nth)
 	}
@@ -123,15 +135,15 @@ func (l *incarnation) erase(ctx context.Context, running *loop.Loop, set keys.Se
 		h.SaveStates() // a state in the store may have records that its replica has since forgotten
 		done(nil)
 	})
-	if unsaved != nil || l.store.Erase(ctx, set, ttl.Index) != nil {
+	if unsaved != nil || c.store.Erase(ctx, set, ttl.Index) != nil {
 		return false
 	}
-	return l.scrubLog(ctx, running) == nil && l.store.Vacate(ctx) == nil
+	return c.scrubLog(ctx, running) == nil && c.store.Vacate(ctx) == nil
 }
 
 // unwantedKeys returns those that are barred from the node's site, and of which it has no replica.
-func (l *incarnation) unwantedKeys(ctx context.Context, running *loop.Loop) (keys.Set, error) {
-	barred := barredFrom(l.site(), running.Membership().Policies)
+func (c *cleaner) unwantedKeys(ctx context.Context, running *loop.Loop) (keys.Set, error) {
+	barred := barredFrom(c.site(), running.Membership().Policies)
 	if len(barred) == 0 {
 		return nil, nil
 	}

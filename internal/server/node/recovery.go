@@ -54,11 +54,11 @@ func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, 
 	if err := codec.Unmarshal(data, &call); err != nil {
 		return nil, err
 	}
-	if a := l.admitted.Load(); a != nil && a.Cluster == call.Cluster && a.ID == call.To && l.loop.Load() == nil {
+	if a := l.entrance.admitted.Load(); a != nil && a.Cluster == call.Cluster && a.ID == call.To && l.loop.Load() == nil {
 		return codec.Marshal(&recoveryAnswer{Problem: errStarting.Error()}), nil // its files may not be there yet
 	}
 	identity, err := l.dir.Identity(l.Name, l.site())
-	unusable := l.dir.Retired() != "" || l.applying.Load() // files that are behind their witnesses are not marked
+	unusable := l.dir.Retired() != "" || l.entrance.applying.Load() // files that are behind their witnesses are not marked
 	related := identity.Origin().Related(membership.Origin{Cluster: call.Cluster, Leaving: call.Leaving})
 	if err != nil || !related || identity.ID != call.To || unusable {
 		return nil, errors.New("the node at its address does not have its disk")
@@ -84,20 +84,20 @@ func (l *incarnation) assist(ctx context.Context, request *recovery.Request) (*r
 	case request.Leave != nil:
 		return nil, l.follow(*request.Leave)
 	case len(request.Rules) > 0:
-		return nil, l.guard.Adopt(request.Rules)
+		return nil, l.services.guard.Adopt(request.Rules)
 	}
 	report, err := loop.Ask(ctx, running, func(h *host.Host, done func(*recovery.Report, error)) {
 		h.Assist(request, done)
 	})
 	if report != nil {
 		report.Origin, report.Ports = origin, l.port.Load().numbers()
-		changes, kept := l.guard.Changes()
+		changes, kept := l.services.guard.Changes()
 		if report.RuleChanges, report.RulesLost = changes, !kept; request.WantRules {
-			report.Rules, err = l.guard.Copy()
+			report.Rules, err = l.services.guard.Copy()
 		}
 	}
 	for err == nil && request.Fence != nil {
-		if saved := l.saved.Load(); saved != nil && saved.Fences(request.Fence.Fenced) {
+		if saved := l.saver.saved.Load(); saved != nil && saved.Fences(request.Fence.Fenced) {
 			break
 		}
 		time.Sleep(host.TickInterval)

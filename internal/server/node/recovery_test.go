@@ -24,14 +24,14 @@ func TestANodeThatIsMakingItsFilesIsNotTakenForLost(t *testing.T) {
 	}
 	defer dir.Close()
 	config := Config{Name: "a", Site: "genoa", CacheMiB: 8, Logger: slog.New(slog.DiscardHandler)}
-	l := &incarnation{process: &process{Config: config, dir: dir}}
+	l := newIncarnation(&process{Config: config, dir: dir})
 	answers := func(cluster uint64, to plan.NodeID) bool {
 		_, err := l.answerRecovery(t.Context(), codec.Marshal(&recoveryCall{Cluster: cluster, To: to}))
 		return err == nil
 	}
 	members := registry.Founding(membership.Member{Name: "a", Site: "genoa"}, policy.Policy{})
 	id := members.Members[0].ID
-	err = l.begin(registry.Admission{Cluster: cluster, ID: id, Membership: members}, func(store *mvcc.Store) error {
+	err = l.entrance.begin(registry.Admission{Cluster: cluster, ID: id, Membership: members}, func(store *mvcc.Store) error {
 		if !answers(cluster, id) {
 			t.Error("its new ID is silent")
 		}
@@ -82,7 +82,8 @@ func fenceNewID(t *testing.T, restarts bool) {
 		members := registry.Founding(membership.Member{Name: "b", Site: "genoa", Peer: "b.invalid:1"}, policy.Policy{})
 		logger := slog.New(slog.NewTextHandler(cue{"asking for a new ID", applies}, nil))
 		p := &process{Config: Config{Name: "a", Site: "genoa", CacheMiB: 8, Logger: logger}, dir: dir}
-		l := &incarnation{process: p, self: self}
+		l := newIncarnation(p)
+		l.self = self
 		newcomer := self
 		newcomer.ID, newcomer.Standing = members.Members[0].ID+1, membership.Active
 		members.Members = append(members.Members, newcomer)
@@ -90,7 +91,7 @@ func fenceNewID(t *testing.T, restarts bool) {
 		if _, err := l.answerRecovery(ctx, codec.Marshal(&recoveryCall{Cluster: cluster, To: newcomer.ID})); err == nil {
 			return // so no recovery gives it up
 		}
-		if err := l.begin(registry.Admission{Cluster: cluster, ID: newcomer.ID, Membership: members}, (*mvcc.Store).Flush); err != nil {
+		if err := l.entrance.begin(registry.Admission{Cluster: cluster, ID: newcomer.ID, Membership: members}, (*mvcc.Store).Flush); err != nil {
 			t.Fatal(err)
 		}
 		if err := dir.Retire(refusal.Error()); err != nil { // as live does, before the next incarnation
@@ -99,12 +100,13 @@ func fenceNewID(t *testing.T, restarts bool) {
 		if restarts {
 			p = &process{Config: p.Config, dir: dir}
 		}
-		next := &incarnation{process: p, self: self, newcomer: registry.NewNewcomer()}
+		next := newIncarnation(p)
+		next.self = self
 		if err := next.startTransport(); err != nil {
 			t.Fatal(err)
 		}
 		defer next.peers.Close()
-		if _, err := next.enter(ctx); ctx.Err() == nil {
+		if _, err := next.entrance.enter(ctx); ctx.Err() == nil {
 			t.Fatalf("it exits: %v", err)
 		}
 	}
@@ -123,16 +125,16 @@ func TestANodeThatAsksForANewIDDoesNotAnswerForItsOldOne(t *testing.T) {
 	p := &process{Config: config, dir: dir}
 	members := registry.Founding(membership.Member{Name: "a", Site: "genoa"}, policy.Policy{})
 	id := members.Members[0].ID
-	err = (&incarnation{process: p}).begin(registry.Admission{Cluster: cluster, ID: id, Membership: members}, (*mvcc.Store).Flush)
+	err = newIncarnation(p).entrance.begin(registry.Admission{Cluster: cluster, ID: id, Membership: members}, (*mvcc.Store).Flush)
 	if err != nil {
 		t.Fatal(err)
 	}
 
-	l, call := &incarnation{process: p}, codec.Marshal(&recoveryCall{Cluster: cluster, To: id})
+	l, call := newIncarnation(p), codec.Marshal(&recoveryCall{Cluster: cluster, To: id})
 	if _, err := l.answerRecovery(t.Context(), call); err != nil {
 		t.Error("it is silent while it starts:", err)
 	}
-	l.applying.Store(true)
+	l.entrance.applying.Store(true)
 	if _, err := l.answerRecovery(t.Context(), call); err == nil {
 		t.Error("it answers for the ID that it has given up")
 	}

@@ -31,7 +31,10 @@ const (
 
 // rivals is what a node knows of other clusters' members that call it.
 type rivals struct {
-	found atomic.Pointer[error] // once set, it stays until the node restarts
+	*localMember
+	notes   *noteKeeper
+	onYield func()
+	found   atomic.Pointer[error] // once set, it stays until the node restarts
 
 	mu        sync.Mutex
 	calls     map[rivalCaller]time.Time
@@ -75,39 +78,39 @@ func (r *rivals) note(call transport.Refusal) (sites []plan.Site) {
 	return sites
 }
 
-// calledByRival takes in a call from a member of another cluster. ours is this cluster's membership.
-func (l *incarnation) calledByRival(call transport.Refusal, ours *membership.View) {
-	sites := l.rivals.note(call)
-	if len(sites) < 2 || l.rivals.err() != nil { // a larger cluster has two sites at least
+// calledBy takes in a call from a member of another cluster. ours is this cluster's membership.
+func (r *rivals) calledBy(call transport.Refusal, ours *membership.View) {
+	sites := r.note(call)
+	if len(sites) < 2 || r.err() != nil { // a larger cluster has two sites at least
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), inquiryTimeout)
 		defer cancel()
-		theirs := l.caller(aboutMembership).Inquire(ctx, call.Cluster, []string{call.Peer.Peer}).Membership
-		if theirs != nil && outranks(theirs, ours, l.applicant, sites) {
-			l.yieldTo(call.Cluster, theirs, call.Peer.Admin)
+		theirs := r.caller(aboutMembership).Inquire(ctx, call.Cluster, []string{call.Peer.Peer}).Membership
+		if theirs != nil && outranks(theirs, ours, r.self, sites) {
+			r.yieldTo(call.Cluster, theirs, call.Peer.Admin)
 		}
 	}()
 }
 
-// recallRival must end before the node serves. A restart alone does not end its refusal.
-func (l *incarnation) recallRival(ctx context.Context, ours *membership.View) {
-	if l.seekRival(ctx, l.notedRivalPeers(), ours); l.rivals.err() == nil && ctx.Err() == nil {
-		l.noteRival(0, nil)
+// recall must end before the node serves. A restart alone does not end its refusal.
+func (r *rivals) recall(ctx context.Context, ours *membership.View) {
+	if r.seek(ctx, r.notes.notedRivalPeers(), ours); r.err() == nil && ctx.Err() == nil {
+		r.notes.noteRival(0, nil)
 	}
 }
 
-// keepSeekingRivals asks the addresses of --join that are no member's. The first cluster never calls a node whose address is new.
-func (l *incarnation) keepSeekingRivals(ctx context.Context, running *loop.Loop) {
-	for l.rivals.err() == nil {
+// keepSeeking asks the addresses of --join that are no member's. The first cluster never calls a node whose address is new.
+func (r *rivals) keepSeeking(ctx context.Context, running *loop.Loop) {
+	for r.err() == nil {
 		select {
 		case <-time.After(rivalSeekEvery):
 		case <-ctx.Done():
 			return
 		}
 		ours := running.Membership()
-		l.seekRival(ctx, foreignAddresses(l.Join, ours, l.self.Peer, l.givenPeer), ours)
+		r.seek(ctx, foreignAddresses(r.Join, ours, r.self.Peer, r.givenPeer), ours)
 	}
 }
 
@@ -118,45 +121,45 @@ func foreignAddresses(join []string, ours *membership.View, own ...string) []str
 	})
 }
 
-// seekRival asks some addresses for their clusters, and then the members of each that might outrank this one.
-func (l *incarnation) seekRival(ctx context.Context, addresses []string, ours *membership.View) {
+// seek asks some addresses for their clusters, and then the members of each that might outrank this one.
+func (r *rivals) seek(ctx context.Context, addresses []string, ours *membership.View) {
 	identify := func(addresses []string) []registry.Admission {
 		ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 		defer cancel()
-		return l.caller(aboutMembership).Identify(ctx, addresses)
+		return r.caller(aboutMembership).Identify(ctx, addresses)
 	}
-	answers, origin := identify(addresses), l.origin()
+	answers, origin := identify(addresses), r.origin()
 	passed := slices.Concat([]uint64{origin.Cluster}, origin.Left, origin.Leaving)
 	for _, found := range answers {
 		theirs := found.Membership
-		if slices.Contains(passed, found.Cluster) || !outranks(theirs, ours, l.applicant, slices.Clone(theirs.Sites())) {
+		if slices.Contains(passed, found.Cluster) || !outranks(theirs, ours, r.self, slices.Clone(theirs.Sites())) {
 			continue
 		}
 		passed = append(passed, found.Cluster)
 		running := make(map[plan.Site]bool)
-		for _, member := range identify(registry.Addresses(theirs, l.self)) {
+		for _, member := range identify(registry.Addresses(theirs, r.self)) {
 			if member.Cluster == found.Cluster {
 				running[theirs.SiteOf(member.ID)] = true
 			}
 		}
-		if m, _ := theirs.Member(found.ID); outranks(theirs, ours, l.applicant, slices.Collect(maps.Keys(running))) {
-			l.yieldTo(found.Cluster, theirs, m.Admin)
+		if m, _ := theirs.Member(found.ID); outranks(theirs, ours, r.self, slices.Collect(maps.Keys(running))) {
+			r.yieldTo(found.Cluster, theirs, m.Admin)
 		}
 	}
 }
 
 // yieldTo has the node refuse all clients. adminAddress is that of one of the other cluster's members.
-func (l *incarnation) yieldTo(cluster uint64, theirs *membership.View, adminAddress string) {
+func (r *rivals) yieldTo(cluster uint64, theirs *membership.View, adminAddress string) {
 	err := fmt.Errorf("%w: %s, which has more sites and is running, has %s as a member. "+
 		"If init was run by mistake, stop this node, put back its own disk or an empty one, and start it. If not, "+
 		"stop that cluster or run `shapeshift remove %[3]s --admin %s`, and restart this node. "+
 		"If that cluster is unrelated and only uses the same names, remove nothing: take its addresses out of --join, "+
 		"and restart this node while that cluster is stopped or out of its reach",
-		admin.ErrSecondCluster, clusterName(cluster), l.Name, adminAddress)
-	l.noteRival(cluster, registry.Addresses(theirs, l.self))
-	if l.rivals.found.CompareAndSwap(nil, &err) {
-		l.endStreams()
-		l.Logger.Error("refusing all clients", "because", err)
+		admin.ErrSecondCluster, clusterName(cluster), r.Name, adminAddress)
+	r.notes.noteRival(cluster, registry.Addresses(theirs, r.self))
+	if r.found.CompareAndSwap(nil, &err) {
+		r.onYield()
+		r.Logger.Error("refusing all clients", "because", err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // minDiskMiB is the smallest quota whose reserve holds the files that the log and the store always need.
@@ -21,11 +22,11 @@ const maxBallast = 128 << 20
 
 // diskBytes returns the size of the node's disk, or its quota if that is less. Zero means that it has no
 // quota, and the system does not say.
-func (l *incarnation) diskBytes() int64 { return l.spaceWith(0).Total }
+func (p *process) diskBytes() int64 { return p.spaceWith(0).Total }
 
 // segmentBytes returns how much log is written between checkpoints. The log keeps up to maxSegments and
 // the store has one to flush, which must all be a small part of the reserve.
-func (l *incarnation) segmentBytes() int64 { return segmentBytesOn(l.diskBytes()) }
+func (p *process) segmentBytes() int64 { return segmentBytesOn(p.diskBytes()) }
 
 func segmentBytesOn(diskBytes int64) int64 {
 	return min(cmp.Or(diskBytes/64, host.DefaultSegmentBytes), host.DefaultSegmentBytes)
@@ -34,31 +35,39 @@ func segmentBytesOn(diskBytes int64) int64 {
 // borrowBytes returns how much of the log's segments the store may keep, so as not to write their values again. That is
 // a small part of the disk. It is also limited by the cache, which stands for the machine's memory: values in segments are in no
 // order, so a scan or a snapshot that must fetch them from the disk is slow. A few segments would gain nothing.
-func (l *incarnation) borrowBytes() int64 {
-	bytes := min(l.diskBytes()/16, 8*int64(l.CacheMiB)<<20)
+func (p *process) borrowBytes() int64 {
+	bytes := min(p.diskBytes()/16, 8*int64(p.CacheMiB)<<20)
 	if bytes < 16*host.DefaultSegmentBytes {
 		return 0
 	}
 	return bytes
 }
 
+// A spaceGauge measures the room on the disk.
+type spaceGauge struct {
+	*process
+	store *mvcc.Store
+}
+
+func (l *incarnation) gauge() spaceGauge { return spaceGauge{l.process, l.storage.store} }
+
 // space returns how much room the node has. Writes that are yet to be flushed count as if they had been.
-func (l *incarnation) space() host.Space {
+func (g spaceGauge) space() host.Space {
 	var used int64
-	if l.MaxDiskMiB > 0 {
-		used = l.store.DiskBytes() + l.dir.Size(l.dir.Paths().Log)
+	if g.MaxDiskMiB > 0 {
+		used = g.store.DiskBytes() + g.dir.Size(g.dir.Paths().Log)
 	}
-	s := l.spaceWith(used)
-	s.Free -= l.store.UnflushedBytes()
+	s := g.spaceWith(used)
+	s.Free -= g.store.UnflushedBytes()
 	return s
 }
 
 // spaceWith returns the space of a node that has used so much of its quota.
-func (l *incarnation) spaceWith(used int64) host.Space {
-	quota := host.Space{Total: int64(l.MaxDiskMiB) << 20}
+func (p *process) spaceWith(used int64) host.Space {
+	quota := host.Space{Total: int64(p.MaxDiskMiB) << 20}
 	quota.Free = quota.Total - used
-	usage, err := l.dir.FS().GetDiskUsage(l.Data)
-	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes) + l.dir.Ballast()}
+	usage, err := p.dir.FS().GetDiskUsage(p.Data)
+	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes) + p.dir.Ballast()}
 	switch {
 	case err != nil || disk.Total == 0:
 		return quota
@@ -68,28 +77,28 @@ func (l *incarnation) spaceWith(used int64) host.Space {
 	return host.Space{Total: min(disk.Total, quota.Total), Free: min(disk.Free, quota.Free)}
 }
 
-// gaugeDisk keeps the host told of how much room it has.
-func (l *incarnation) gaugeDisk(running *loop.Loop) {
+// run keeps the host told of how much room it has.
+func (g spaceGauge) run(running *loop.Loop) {
 	for range ticks(taskInterval, running.Stopped()) {
-		l.reportSpace(running)
+		g.report(running)
 	}
 }
 
 // holdBallast sets a part of the reserve aside, once the disk could soon fill, unless the node needs its reserve now.
-func (l *incarnation) holdBallast() {
-	usage, err := l.dir.FS().GetDiskUsage(l.Data)
+func (p *process) holdBallast() {
+	usage, err := p.dir.FS().GetDiskUsage(p.Data)
 	disk := host.Space{Total: int64(usage.TotalBytes), Free: int64(usage.AvailBytes)}
 	if err != nil || disk.Free <= disk.Reserve() || disk.Free > 4*disk.Reserve() {
 		return
 	}
-	if err := l.dir.HoldBallast(min(disk.Reserve()/4, maxBallast)); err != nil {
-		l.Logger.Warn("cannot hold room back, so this node may not start again if its disk fills", "err", err)
+	if err := p.dir.HoldBallast(min(disk.Reserve()/4, maxBallast)); err != nil {
+		p.Logger.Warn("cannot hold room back, so this node may not start again if its disk fills", "err", err)
 	}
 }
 
-func (l *incarnation) reportSpace(running *loop.Loop) {
-	l.holdBallast()
-	space, behind := l.space(), l.store.Behind()
+func (g spaceGauge) report(running *loop.Loop) {
+	g.holdBallast()
+	space, behind := g.space(), g.store.Behind()
 	// The only error is that the loop has stopped.
 	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
 		if h.SetStoreBehind(behind); space.Total > 0 {

@@ -45,7 +45,7 @@ func TestAStuckLoopFailsEveryProbe(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		status, err := backend{incarnation: l, loop: clientLoop{running, l}}.Status(ctx)
+		status, err := backend{incarnation: l, loop: l.clientLoop(running)}.Status(ctx)
 		if serving := err == nil && status.Serving; ctx.Err() != nil || serving != (code == http.StatusOK) {
 			t.Errorf("the probes say %d, but gRPC's health %v, %v", code, status.Serving, err)
 		}

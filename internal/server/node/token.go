@@ -15,21 +15,21 @@ const DefaultRunDir = "/dev/shm"
 
 // keepToken gives the log its restart token, and reports whether this is a warm restart. A node that can have no token
 // only waits longer at each boot, as it would after a power cut. A store of one node needs none.
-func (l *incarnation) keepToken(log *wal.Log) (warm bool, release func(), err error) {
-	if l.self.Peer == "" {
+func (m *localMember) keepToken(log *wal.Log) (warm bool, release func(), err error) {
+	if m.self.Peer == "" {
 		return false, func() {}, nil
 	}
-	name := fmt.Sprintf("shapeshift-%s-%d", clusterName(l.cluster.Load()), l.self.ID)
-	token, err := datadir.OpenToken(cmp.Or(l.RunDir, DefaultRunDir), name)
+	name := fmt.Sprintf("shapeshift-%s-%d", clusterName(m.cluster.Load()), m.self.ID)
+	token, err := datadir.OpenToken(cmp.Or(m.RunDir, DefaultRunDir), name)
 	if err != nil {
-		l.Logger.Warn("cannot keep a restart token, so a restart while another voter is down can stop this node's groups",
+		m.Logger.Warn("cannot keep a restart token, so a restart while another voter is down can stop this node's groups",
 			"error", err, "hint", "give --run-dir a directory on a tmpfs that outlives the process")
 		return false, func() {}, nil
 	}
 	warm, err = log.KeepToken(token)
 	stop := make(chan struct{})
 	var renewing sync.WaitGroup
-	renewing.Go(func() { l.renewToken(token, stop) })
+	renewing.Go(func() { m.renewToken(token, stop) })
 	return warm, func() {
 		close(stop)
 		renewing.Wait()
@@ -37,12 +37,12 @@ func (l *incarnation) keepToken(log *wal.Log) (warm bool, release func(), err er
 	}, err
 }
 
-func (l *incarnation) renewToken(token *datadir.TokenFile, stop <-chan struct{}) {
+func (p *process) renewToken(token *datadir.TokenFile, stop <-chan struct{}) {
 	failing := false
 	for range ticks(time.Second, stop) {
 		err := token.Renew()
 		if err != nil && !failing {
-			l.Logger.Warn("the restart token is gone, so the next restart will count as a reboot", "error", err)
+			p.Logger.Warn("the restart token is gone, so the next restart will count as a reboot", "error", err)
 		}
 		failing = err != nil
 	}

@@ -19,43 +19,48 @@ import (
 
 // This file keeps the node's side of the invariant in package version.
 
+// A versionFloor keeps the floors of the data directory and the transport in step with the cluster's version.
+type versionFloor struct{ *localMember }
+
+func (m *localMember) floor() versionFloor { return versionFloor{m} }
+
 // adoptFloor gives the transport the directory's floor, and raises both to what this build and the known membership need.
 // It comes before anything is written to the log or the store.
-func (l *incarnation) adoptFloor(ctx context.Context, known *membership.View) error {
-	floor, err := l.dir.Floor()
+func (e *entrance) adoptFloor(ctx context.Context, known *membership.View) error {
+	floor, err := e.dir.Floor()
 	if err != nil {
 		return err
 	}
 	if floor < version.Oldest {
-		if err := l.awaitOldNodes(ctx, known); err != nil {
+		if err := e.awaitOldNodes(ctx, known); err != nil {
 			return err
 		}
 	}
-	return l.raiseFloor(max(floor, version.Oldest, known.Version.Target()))
+	return e.floor().raise(max(floor, version.Oldest, known.Version.Target()))
 }
 
-// raiseFloor makes a floor durable, and only then lets the transport, and so the member's record, claim it.
-func (l *incarnation) raiseFloor(floor version.Version) error {
+// raise makes a floor durable, and only then lets the transport, and so the member's record, claim it.
+func (f versionFloor) raise(floor version.Version) error {
 	if floor > version.Latest {
 		return errOutdated(floor)
 	}
-	raised, err := l.dir.RaiseFloor(floor)
+	raised, err := f.dir.RaiseFloor(floor)
 	if err != nil {
-		return diskError(l.Data, err)
+		return diskError(f.Data, err)
 	}
 	if raised {
-		l.Logger.Info("marked the data directory, which older builds will now refuse", "version", floor)
+		f.Logger.Info("marked the data directory, which older builds will now refuse", "version", floor)
 	}
-	l.peers.RaiseFloor(floor)
+	f.peers.RaiseFloor(floor)
 	return nil
 }
 
-// followFloor is raiseFloor for a running node. It touches the disk only if the floor rises.
-func (l *incarnation) followFloor(floor version.Version) error {
-	if floor <= l.peers.Versions().Floor {
+// follow is raise for a running node. It touches the disk only if the floor rises.
+func (f versionFloor) follow(floor version.Version) error {
+	if floor <= f.peers.Versions().Floor {
 		return nil
 	}
-	return l.raiseFloor(floor)
+	return f.raise(floor)
 }
 
 func errOutdated(needed version.Version) error {
@@ -66,25 +71,25 @@ func errOutdated(needed version.Version) error {
 // awaitOldNodes waits while any member runs with a floor below version.Oldest. Its release is too old to talk to, or has
 // not been finalized, and would lose its way back by taking this node's packets. The directory is not marked until then,
 // so an operator who has upgraded one node by mistake can put its old binary back.
-func (l *incarnation) awaitOldNodes(ctx context.Context, known *membership.View) error {
-	defer l.heldUp.Store(nil)
+func (e *entrance) awaitOldNodes(ctx context.Context, known *membership.View) error {
+	defer e.heldUp.Store(nil)
 	for said := ""; ; time.Sleep(inquiryPause) {
-		old := l.probe(ctx, known).Where(func(v version.Range) bool { return v.Latest != 0 && v.Floor < version.Oldest })
+		old := e.floor().probe(ctx, known).Where(func(v version.Range) bool { return v.Latest != 0 && v.Floor < version.Oldest })
 		if len(old) == 0 || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		why := fmt.Sprintf("this release cannot run beside %s, whose cluster version is below %d; stop every node and upgrade "+
 			"them all, or put the old binary back on this one, whose data is unchanged", strings.Join(old, ", "), version.Oldest)
 		if why != said {
-			l.Logger.Warn("waiting to start", "because", why)
-			l.heldUp.Store(&why)
+			e.Logger.Warn("waiting to start", "because", why)
+			e.heldUp.Store(&why)
 			said = why
 		}
 	}
 }
 
 // probe shakes hands with every member, and returns the range of each by name. One that does not answer has the zero range.
-func (l *incarnation) probe(ctx context.Context, r *membership.View) registry.Builds {
+func (f versionFloor) probe(ctx context.Context, r *membership.View) registry.Builds {
 	ctx, cancel := context.WithTimeout(ctx, inquiryTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -92,9 +97,9 @@ func (l *incarnation) probe(ctx context.Context, r *membership.View) registry.Bu
 	builds := registry.Builds{}
 	for _, m := range registry.Present(r) {
 		probes.Go(func() {
-			found := l.peers.Versions()
-			if m.ID != l.self.ID {
-				found = l.peers.Probe(ctx, m.Peer)
+			found := f.peers.Versions()
+			if m.ID != f.self.ID {
+				found = f.peers.Probe(ctx, m.Peer)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -105,18 +110,14 @@ func (l *incarnation) probe(ctx context.Context, r *membership.View) registry.Bu
 	return builds
 }
 
-// finalize carries out `shapeshift finalize`. It may be called on a nil incarnation.
-func (l *incarnation) finalize(ctx context.Context) error {
-	running, err := l.running()
-	if err != nil {
-		return err
-	}
+// finalize raises the cluster's version to the latest that all its members know.
+func (f versionFloor) finalize(ctx context.Context, running *loop.Loop) error {
 	records := registry.Registry{Node: running}
 	r, err := records.Refresh(ctx)
 	if err != nil {
 		return err
 	}
-	goal, err := records.Finalize(ctx, r, l.probe(ctx, r))
+	goal, err := records.Finalize(ctx, r, f.probe(ctx, r))
 	if err != nil {
 		return err
 	}
@@ -139,11 +140,11 @@ func activate(running *loop.Loop) error {
 	return registry.Registry{Node: running}.Activate(ctx)
 }
 
-// build describes what the node runs. It may be called on a nil incarnation.
-func (l *incarnation) build() admin.Build {
+// build describes what the node runs.
+func (m *localMember) build() admin.Build {
 	build := admin.Build{Release: release(), Latest: version.Latest}
-	if l != nil {
-		build.Floor = l.peers.Versions().Floor
+	if m.peers != nil {
+		build.Floor = m.peers.Versions().Floor
 	}
 	return build
 }

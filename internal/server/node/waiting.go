@@ -31,8 +31,8 @@ type wait struct {
 }
 
 // logWaits runs until the loop stops.
-func (l *incarnation) logWaits(running *loop.Loop) {
-	log := waitLog{logger: l.Logger, waits: map[plan.BlockerKind]*wait{}}
+func (p *process) logWaits(running *loop.Loop) {
+	log := waitLog{logger: p.Logger, waits: map[plan.BlockerKind]*wait{}}
 	for now := range ticks(taskInterval, running.Stopped()) {
 		log.update(now, running.Status().Blocked, running.Membership())
 	}
