@@ -26,5 +26,5 @@ Only the last change can have been refused, since each reads the one before. Lat
 
 **What it costs.** An acknowledged grant is lost if no survivor has read it or knows it to be committed. The report lists it as dropped. With Auth on, a node reads the rules five times a second.
 
-**What is left.** The last two rows of the first table stand, and [the runbook](../docs/failures.md#what-may-be-lost) says so. The last was only reasoned. A grant made through a node of version 14 has no mark, and is applied.
+**What is left.** The last two rows of the first table stand, and [the runbook](../docs/recovery.md#what-may-be-lost) says so. The last was only reasoned. A grant made through a node of version 14 has no mark, and is applied.
 A plan lists every unconfirmed grant as dropped, though only the last will be.

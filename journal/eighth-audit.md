@@ -1,6 +1,6 @@
 # The eighth audit
 
-**Summary.** Commit `9dba461d` was checked from outside against [the frozen promises](../docs/promise-list.md), by a model that read the documents and none of the store's code.
+**Summary.** Commit `9dba461d` was checked from outside against [the frozen promises](../test/audit/promises.md), by a model that read the documents and none of the store's code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no wrong value was read.
 Of 66 promises, 63 were tested, and 10 were broken. Two breaches are new: an old disk that [used to rejoin by itself](#what-is-new) now needs `recover`, and a node once exceeded `--memory-mib`.
 

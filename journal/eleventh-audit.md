@@ -1,7 +1,7 @@
 # The eleventh audit
 
 **Summary.** Pledges, the new admission and flow control, bulk loads, backups to a directory and a real rolling upgrade were checked from outside against
-[the promises](../docs/promise-list.md), by a model that wrote none of the store.
+[the promises](../test/audit/promises.md), by a model that wrote none of the store.
 Apart from what `recover` announced, no acknowledged write was lost. No wrong value was read, and no node exited by itself.
 Of 110 promises, 69 were tested, and 5 were broken. Three of those then got fixes. P15 and P35 are known issues.
 

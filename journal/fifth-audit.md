@@ -1,6 +1,6 @@
 # The fifth audit
 
-**Summary.** Commit `8dee8cd` was checked from outside against [the frozen promises](../docs/promise-list.md), by a model that read the documents and none of the code.
+**Summary.** Commit `8dee8cd` was checked from outside against [the frozen promises](../test/audit/promises.md), by a model that read the documents and none of the code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no wrong value was read. Of 66 promises, 22 are broken and 7 were not tested.
 Three causes were not known before. The first has since been [fixed](bug-rehearsal.md), and the third [in part](bug-slow-disk-elections.md); see [the later run](#again-on-later-fixes).
 

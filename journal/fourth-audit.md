@@ -1,6 +1,6 @@
 # The fourth audit
 
-**Summary.** Commit `20e7968` was checked from outside against [the frozen promises](../docs/promise-list.md), by a model that read the documents and none of the code.
+**Summary.** Commit `20e7968` was checked from outside against [the frozen promises](../test/audit/promises.md), by a model that read the documents and none of the code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no answer was wrong. Of 66 promises, 14 are broken and 7 were not tested.
 The new failures are the price of no longer trusting an empty disk: a wipe that overlaps a restart can now wait for an operator.
 

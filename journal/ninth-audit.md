@@ -1,6 +1,6 @@
 # The ninth audit
 
-**Summary.** The work of v0.2.0 was checked from outside against [the promises](../docs/promise-list.md), which gained P67 to P94, by a model that wrote none of the store.
+**Summary.** The work of v0.2.0 was checked from outside against [the promises](../test/audit/promises.md), which gained P67 to P94, by a model that wrote none of the store.
 Apart from what `recover` announced, and one recovery that was told a lie, no acknowledged write was lost, no wrong value or event was seen, and no node exited by itself.
 A long partition or pause beside a dead node no longer needs an operator. A restart beside one still does.
 Of 94 promises, 88 were tested, and 9 were broken. [Three of those breaches are new, and one is worse.](#what-is-new)
@@ -103,7 +103,7 @@ Another model, which also wrote none of the store, checked `d063fb21`, on ten co
 | `recover-alone` | **BROKEN:** P18 as before, and P28 twice. |
 
 That breach of P28 is not the earlier one: no header from after the recovery was refused. Both reads named one revision, from 1 s before the kills. It was 8 ms above what `recover` said that it had kept,
-and so in the window where [the manual](../docs/failures.md#what-may-be-lost) promises "compacted". Neither P28's wording nor the kit allows for that window. Both were left as they are.
+and so in the window where [the manual](../docs/recovery.md#what-may-be-lost) promises "compacted". Neither P28's wording nor the kit allows for that window. Both were left as they are.
 
 **The latency at 5% packet loss did not recur** (P44). The two builds ran `packet-loss` side by side, on five cores each, with 67% of the CPU idle. Both passed, so the 74 ms were probably due to full cores.
 

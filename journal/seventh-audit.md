@@ -1,6 +1,6 @@
 # The seventh audit
 
-**Summary.** Commit `614ea296` was checked from outside against [the frozen promises](../docs/promise-list.md), by a model that read the documents and none of the store's code.
+**Summary.** Commit `614ea296` was checked from outside against [the frozen promises](../test/audit/promises.md), by a model that read the documents and none of the store's code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no wrong value was read.
 All 66 promises were tested, and 12 were broken. Three of those, P7, P34 and P61, were broken only on a starved machine, and were kept when it had room.
 

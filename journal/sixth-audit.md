@@ -1,6 +1,6 @@
 # The sixth audit
 
-**Summary.** Commit `9c5e956` was checked from outside against [the frozen promises](../docs/promise-list.md), by a model that read the documents and none of the code.
+**Summary.** Commit `9c5e956` was checked from outside against [the frozen promises](../test/audit/promises.md), by a model that read the documents and none of the code.
 Apart from what `recover` did and announced, and one recovery that was told a lie, no acknowledged write was lost and no wrong value was read. Of 66 promises, 9 are broken.
 All were tested, seven of them for the first time. No regression was shown. Two things were not known before:
 

@@ -1,7 +1,7 @@
 # The tenth audit
 
 **Summary.** Warm restarts, leases, the JSON gateway, large transactions, gets outside the loop, the new gRPC server and threads were checked from outside against
-[the promises](../docs/promise-list.md), which gained P95 to P103, by a model that wrote none of the store.
+[the promises](../test/audit/promises.md), which gained P95 to P103, by a model that wrote none of the store.
 Apart from what `recover` announced, no acknowledged write was lost. No wrong answer was seen, and no node exited by itself.
 A crash beside a dead node no longer needs an operator. A reboot beside one still does.
 Of 103 promises, 78 were tested, and 4 were broken, all by known issues. The last audit tested 88 of 94, so [much was not tried again](#not-tested).

@@ -57,7 +57,7 @@ operations then run in order. etcd 3.7 can crash after the first kind; here it i
 - **A request for progress is answered once every watch of the stream has reached the time of the request.** etcd ignores it if any is behind. Both ignore it while one starts in the future, here by over a second.
   If some watch has meanwhile had later events than another has reached, each gets its own notice, in place of one with the ID -1.
 - **The header of a response with events has the last one's revision,** and not the present. A cancellation's has the revision that the watch had reached.
-- **After [`recover`](../docs/failures.md#a-majority-is-gone),** a watch that would pass over lost or undone writes is cancelled with `compact_revision`: read its keys afresh.
+- **After [`recover`](../docs/recovery.md),** a watch that would pass over lost or undone writes is cancelled with `compact_revision`: read its keys afresh.
   One that covers a key in doubt is cancelled with that reason, which etcd's Go client shows only at creation.
 - **A revision with over 38 MiB of events for one watch** cancels it likewise, with or without `fragment`. That is a fortieth of `--memory-mib` less the cache, at 64 bytes more for each record.
 - **A node takes about 100,000 watches** with the default memory, and one stream half of what the others leave. More get `too many requests`. No watch may have the ID -1.

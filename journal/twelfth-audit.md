@@ -1,6 +1,6 @@
 # The twelfth audit
 
-**Summary.** A model that wrote none of the store checked it from outside against [the promises](../docs/promise-list.md), which gained P124 to P135.
+**Summary.** A model that wrote none of the store checked it from outside against [the promises](../test/audit/promises.md), which gained P124 to P135.
 No wrong value or event was seen, and no node exited by itself. No acknowledged write was lost except by `recover`, whose report did not clearly identify one such write.
 Of 122 promises, 119 were tested, and 7 were broken. A later build had only [a shorter pass](#again-on-a-later-build), and the last [a shorter one still](#after-the-last-change). Each breach is [a known issue](../README.md#known-issues), except that of P57, which has been replaced.
 

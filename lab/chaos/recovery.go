@@ -93,7 +93,7 @@ func (r *recoveryReport) tails(seen map[string]bool) (tails []history.Tail) {
 	return tails
 }
 
-// refused returns where docs/failures.md has reads of the past refused after this recovery. It must be called before
+// refused returns where docs/recovery.md has reads of the past refused after this recovery. It must be called before
 // tails. The report does not say which transactions' keys share a group, so one window goes round them all.
 func (r *recoveryReport) refused(seen map[string]bool) (windows []history.Window) {
 	var resumed int64

@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/lab/history"
 )
 
-// applyWithheld exports the keys in doubt and accepts them with --apply, as docs/failures.md has an operator do.
+// applyWithheld exports the keys in doubt and accepts them with --apply, as docs/recovery.md has an operator do.
 // It returns what that should have done to the load's keys.
 func (in *injector) applyWithheld(ctx context.Context, via Admin, report *recoveryReport) (*history.Applied, error) {
 	doubt := func(args ...string) (output string, err error) {

@@ -56,7 +56,7 @@ func TestAClusterWorksAfterAnyAdvanceThatItAccepts(t *testing.T) {
 }
 
 // A wall clock that is a day behind sees a new certificate as this test's right one sees a certificate of tomorrow.
-// P42 in docs/promise-list.md: "no node refuses work for its clock".
+// P42 in test/audit/promises.md: "no node refuses work for its clock".
 func TestAWrongWallClockDoesNotKeepANodeWithCertificatesFromServing(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "certs")
 	mustCLI(t, "certs", "--dir", dir, "--node", "genoa-1")
