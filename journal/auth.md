@@ -1,6 +1,6 @@
 # Auth: a leased copy of the rules on each node
 
-The lease is now [taken by a poll](revocations.md), in place of the quorum read described here.
+**Superseded in part:** the quorum read of the lease was deleted, and the lease is now [taken by a poll](revocations.md).
 
 Any client could delete any other's keys, and no log named it. etcd judges a write as it applies it, from the same log that holds the
 permissions. Here they are in another log than the keys, so replicas could disagree on a verdict (as etcd's once did, in

@@ -1,5 +1,7 @@
 # Backups
 
+**Superseded in part:** a backup's pin is now [a hold](holds.md), and a restore [loads into a cordon](restore-into-a-cordon.md).
+
 **Summary.** No node holds all the data, so there is no disk to copy, and old versions are collected after five minutes.
 A long backup could fail and ask for a longer retention, or copy current data and patch it up, or pin its revision
 against garbage collection. We chose the pin, which lapses unless it is renewed. A backup is then an ordinary client

@@ -1,6 +1,6 @@
 # `backup` saved another store's keys, and `restore` could write to one
 
-**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+**Superseded in part:** a restore's guards, receipts, graves and rewriting of keys were deleted when it began to [load into a cordon](restore-into-a-cordon.md).
 
 **Fixed.** Both commands make sure of the cluster before every call, and a restore's late write can no longer take effect.
 

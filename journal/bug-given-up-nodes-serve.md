@@ -1,5 +1,7 @@
 # Nodes that `recover` gave up could serve behind a cut
 
+**Superseded in part:** the fix described below was deleted in favour of [the membership lease](membership-lease.md) and [new stores](new-store.md).
+
 **Replaced.** Within one store, given-up nodes hold no membership lease. A given-up majority is [another store](new-store.md), and serves its own clients again if it wakes.
 
 **No fix is possible for that majority.** Take two runs in which A and B are cut off from C. In one C is dead, and in the other it has run `recover`. A and B have the same disks, clocks and messages in both.

@@ -1,6 +1,6 @@
 # A node that missed a merge, and a split at the same key, lost the right half's history
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed.** The new group inherits that history.
 

@@ -1,6 +1,6 @@
 # A replica that missed a split lost the right half's retained history
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed in part.** The last copy is now kept, and a split waits for a second copy that lags. Among fewer than five voters, a second copy that crashes just as its group splits can still be given up, and one destroyed disk then loses the revision. A voter gives up even the last copy [if no other replica of the right half answers](bug-silent-right-half.md).
 

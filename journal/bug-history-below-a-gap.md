@@ -1,6 +1,6 @@
 # A barred site could not hand over history that a snapshot had left below a gap
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed.** The policy was not met for a whole retention. New writes went on reaching that site, and the history stayed on its one disk.
 

@@ -1,6 +1,6 @@
 # A policy dropped the last copy of some history, on a node that had missed a split
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed.** Such a node now stays until that history has been fetched or has expired.
 

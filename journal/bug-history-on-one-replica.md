@@ -1,6 +1,6 @@
 # A retained revision is lost with the only replicas that have it
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed in part.** A replica now fetches the history that its snapshot left out, and no removal leaves that on fewer disks than a write. A revision is still lost if
 every disk that has it is destroyed before it is fetched, and a read within the retention then gets "compacted". That is one disk, if a second copy has just been

@@ -1,5 +1,7 @@
 # A sweep that a crash cut short was never finished
 
+**Superseded in part:** backfill was deleted when [every voter came to have all retained history](whole-voters.md).
+
 **Fixed.** The first sweep after a boot, a split or a merge now collects at the threshold that the replica already has.
 
 **How it showed.** Fill a disk, delete every key, and kill the node while it frees the room: four retentions later the empty store still took 43 MiB of its 64, and `Compact` did not help.

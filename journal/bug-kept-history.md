@@ -1,6 +1,6 @@
 # After a merge, a snapshot could hide a committed write on one replica
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed.** That replica said that an acknowledged key did not exist, until a comparison of checksums outvoted it.
 

@@ -1,6 +1,6 @@
 # `restore` and `merge` put keys in sites that their policy bars
 
-**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+**Superseded in part:** a restore's guards, receipts, graves and rewriting of keys were deleted when it began to [load into a cordon](restore-into-a-cordon.md).
 
 **Fixed.** A restore waits until the policies are in force, a group is not merged onto a site that is barred to any of its keys, and a transaction logs only the bounds of their groups there.
 

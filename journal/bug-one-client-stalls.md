@@ -1,5 +1,7 @@
 # One client stalls the others for 2 to 25 s
 
+**Superseded in part:** the queues and the throttle were deleted in favour of [one admission scheme](one-admission.md).
+
 **Fixed in part.** A flood no longer has a bystander refused, or queued behind all of it, and [one admission scheme](one-admission.md) has since replaced the queues and the throttle below. A new connection's large answer still waits behind slow readers.
 
 In each test a bystander, on a connection of its own and with other keys, should wait at most 1 s. All are in `test/limits`. The times after were taken on a crowded machine.

@@ -1,6 +1,6 @@
 # A restore replaced a client's put, or undid its deletion
 
-**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+**Superseded:** a restore's guards, receipts, graves and rewriting of keys were deleted when it began to [load into a cordon](restore-into-a-cordon.md).
 
 **Fixed.** A model testing restores found the first. The second was a known exception to the promise.
 

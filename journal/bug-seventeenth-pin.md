@@ -1,5 +1,7 @@
 # A backup silently ended another destination's history
 
+**Superseded:** backups' pins were deleted, and are now [holds](holds.md).
+
 **How it showed.** A model testing restores gave 16 destinations a `--keep-history` of an hour, and made one more backup. The first destination's next incremental backup failed.
 
 **The cause.** There was room for 16 pins of all kinds, and the oldest destination's gave way. Two S3 stores with one path also shared a pin.

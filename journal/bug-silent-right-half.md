@@ -1,6 +1,6 @@
 # Asking who has the right half's history stopped writes, or never ended
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed, at a price:** a rare loss of old revisions is open again. All three bugs came with the census that [a replica takes when it has missed a split](bug-history-behind-a-split.md). A second model found them, on real processes.
 

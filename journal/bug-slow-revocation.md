@@ -1,5 +1,7 @@
 # A revocation beside a paused node took over 3.2 s
 
+**Superseded:** the reads described here were deleted in favour of [a poll](revocations.md).
+
 **Fixed,** from cluster version 15, by [a later design](revocations.md) that replaced the reads described here. Found by a model checking [the promises](fifteenth-audit.md).
 
 **How it showed.** It took 3.3 to 3.9 s, where 3.2 are promised.

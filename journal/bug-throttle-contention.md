@@ -1,5 +1,7 @@
 # Contention on some keys made a node refuse others
 
+**Superseded:** the throttle was deleted in favour of [one admission scheme](one-admission.md).
+
 **Fixed.** Neither a long queue for locks nor one group's full log or request queue throttles a node that has time for others.
 
 **How it showed.** While 100 writers overloaded eight keys, requests for other keys, reads among them, were refused at once with "too many requests", on nodes that were two thirds idle.

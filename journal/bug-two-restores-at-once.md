@@ -1,6 +1,6 @@
 # Two restores that began together both went ahead
 
-**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+**Superseded in part:** a restore's guards, receipts, graves and rewriting of keys were deleted when it began to [load into a cordon](restore-into-a-cordon.md).
 
 **Fixed.** Found by a model testing restores.
 

@@ -1,6 +1,6 @@
 # Two fixes to retained history waited for history that nobody needed
 
-**Closed.** [Every voter now has all retained history](whole-voters.md), and the mechanism below is gone.
+**Superseded:** the mechanism below was deleted when [every voter came to have all retained history](whole-voters.md).
 
 **Fixed.** Both cost only time. A second model found them, on real processes.
 

@@ -198,6 +198,7 @@ The later bugs each have a file, which says how it showed, its cause, the fix, t
 
 ### Fixed
 
+- [A starved processor stayed slow after its fault had ended](bug-starved-past-its-end.md)
 - [A node that had restarted seemed empty](bug-restart-seems-empty.md)
 - [`/api/advance` accepted a revision that broke the cluster time for good](bug-advance-too-far.md)
 - [A get off the loop could put its node's cluster time ahead](bug-get-puts-clock-ahead.md)

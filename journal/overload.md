@@ -1,6 +1,6 @@
 # Why a busy cluster collapsed, and what bounds it now
 
-[One admission scheme](one-admission.md) has since replaced the throttle, and most of the refusals for lateness.
+**Superseded in part:** the throttle, and most of the refusals for lateness, were deleted in favour of [one admission scheme](one-admission.md).
 
 **Summary.** An overloaded cluster collapsed, and stayed down when the load fell. Refusing a random share of requests,
 our first cure, oscillated. Now a node finishes work before it starts more, limits its retries, and once saturated

@@ -1,6 +1,6 @@
 # Backups that the nodes write and ingest
 
-**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+**Superseded in part:** a restore's guards, receipts, graves and rewriting of keys were deleted when it began to [load into a cordon](restore-into-a-cordon.md).
 
 **Summary.** A backup passed through one client, and every batch of a restore through one group, so more nodes made neither faster. Now the
 command only gives out tasks, and each node writes, checks or ingests pieces of 16 MiB. The tasks are made of ordinary reads, feeds and

@@ -1,6 +1,6 @@
 # A restore that knows what is its own
 
-**Guards, receipts, graves and the rewriting of keys have since been deleted: see [the restore command, on cordons](restore-into-a-cordon.md).**
+**Superseded:** a restore's guards, receipts, graves and rewriting of keys were deleted when it began to [load into a cordon](restore-into-a-cordon.md).
 
 **Summary.** Two models testing backups found 16 bugs, and half had one cause: a restore could not tell its own keys, users and leases from anybody else's.
 It now finds each key's last version before it writes, and only ever creates keys. The rules open `internal/server/backup/restore.go`, and `spec/restore.pml` checks them.

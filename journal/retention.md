@@ -1,5 +1,7 @@
 # Keeping the retention through snapshots
 
+**Superseded in part:** only a learner is now sent a snapshot without history, since [every voter has it all](whole-voters.md).
+
 **Summary.** A replica rebuilt from a snapshot answered "compacted" only 14 s into a retention of five minutes, because
 snapshots left out most old versions. We could only ask the other replicas, always send all the history, fetch the
 history afterwards, or send it all unless that proves too slow. We chose the last, and a replica that lacks a revision

@@ -1,5 +1,7 @@
 # Scale
 
+**Superseded in part:** a quiet group's borrowed trend was deleted in favour of [runs](runs.md), and groups are now [far fewer](ranges.md).
+
 **Summary.** The aim is 100 nodes, 2 TB and 150,000 operations a second, with a design that holds at 1,000 nodes. This
 entry records measurements and what they broke, not one choice. With 63 GB in each site, 100 nodes held the full rate
 with no failures, at a mean of about 32 ms against an ideal of 21. That is an estimate, as most of those reports were

@@ -1,6 +1,6 @@
 # Where groups are cut
 
-The rules here for size and for merging have been replaced by those in [ranges](ranges.md).
+**Superseded in part:** the rules here for size and for merging were replaced by those in [ranges](ranges.md).
 
 **Summary.** Each range of keys gets its own replication plan, so ranges must be split where the traffic changes,
 although the store is told nothing about tables. Each leader samples requests, and looks for the keys at which their

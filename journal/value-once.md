@@ -1,6 +1,6 @@
 # Writing a large value once
 
-The heap described here was never kept. [Values now stay in the log](values-in-the-log.md).
+**Superseded:** the heap described here was never kept. [Values now stay in the log](values-in-the-log.md).
 
 **Summary.** A large value is written to disk twice, once in the Raft log and once in the storage engine. We built the
 alternative, a heap file that both point into, and measured the two. In steady state the heap halved the bytes written
