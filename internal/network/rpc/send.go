@@ -57,31 +57,14 @@ func (s *Stream) SendMsg(response any) error {
 
 // Send takes a message over. It waits only for the call's previous one to leave. If sent is not nil, the caller is counting the
 // message's memory, and sent is called once that is free, even if Send fails. It must not use the connection.
-func (s *Stream) Send(m Message, sent func()) error { return s.SendPart(m.sealed(), sent) }
-
-// Prefix returns the first part of a message of some size.
-func Prefix(size int) []byte { return binary.BigEndian.AppendUint32([]byte{0}, uint32(size)) }
-
-// AwaitSent returns once the call's last message, or part of one, has left.
-func (s *Stream) AwaitSent() error {
-	c := s.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for c.flushSoon(); s.cause == nil && s.unsent != nil; {
-		s.changed.Wait()
-	}
-	return s.cause
-}
-
-// SendPart is Send for a part of a message.
-func (s *Stream) SendPart(m []byte, sent func()) error {
+func (s *Stream) Send(m Message, sent func()) error {
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s.cause == nil && s.unsent != nil {
 		s.changed.Wait()
 	}
-	if s.cause == nil && !s.frameAtOnce(m) {
+	if s.cause == nil && !s.frameAtOnce(m.sealed()) {
 		s.keep(m, sent)
 	} else if sent != nil {
 		sent()

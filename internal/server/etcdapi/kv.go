@@ -50,9 +50,6 @@ func (s *kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRes
 	if err := checkRange(r); err != nil {
 		return nil, err
 	}
-	if pageable(ctx, r) {
-		return s.wholeOrPaged(ctx, r)
-	}
 	result, allocation, err := s.readRange(ctx, r)
 	if err != nil {
 		return nil, err

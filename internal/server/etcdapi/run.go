@@ -28,12 +28,11 @@ const rereadWithin = mostRereadings * admission.MaxAnswerWait
 
 // A query is a transaction that may have to be run more than once, until its answer has room.
 type query struct {
-	txn      func() *kv.Txn // makes it afresh, since the backend may modify it
-	writes   bool
-	batch    bool
-	yielded  bool // as in kv.Txn
-	pageable bool // it fails with errWouldWait instead of waiting for memory for a large answer
-	most     int  // if not zero, the largest room to try
+	txn     func() *kv.Txn // makes it afresh, since the backend may modify it
+	writes  bool
+	batch   bool
+	yielded bool // as in kv.Txn
+	most    int  // if not zero, the largest room to try
 }
 
 // run returns a query's result, and the allocation of its memory, which may be nil. Nearly every query takes one
@@ -55,14 +54,6 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, allocatio
 }
 
 func (s *service) reserveAndAttempt(ctx context.Context, q query, room int) (kv.Result, *memory.Allocation, error) {
-	if q.pageable {
-		reserved, fits := s.opts.Memory.TryReserve(ctx, room)
-		if !fits {
-			return kv.Result{}, nil, errWouldWait
-		}
-		q.yielded = true
-		return s.attempt(ctx, q, room, reserved)
-	}
 	reserved, err := s.opts.Memory.Reserve(ctx, room)
 	if errors.Is(err, memory.ErrFull) {
 		s.opts.count(admission.Memory)

@@ -140,14 +140,6 @@ func (b *Budget) Reserve(ctx context.Context, size int) (*Allocation, error) {
 	return h, nil
 }
 
-// TryReserve is Reserve, but does not wait.
-func (b *Budget) TryReserve(ctx context.Context, size int) (*Allocation, bool) {
-	h := &Allocation{budget: b, conn: b.connectionOf(ctx), pool: large, bytes: copies * size, lasting: size}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return h, b.take(h)
-}
-
 func (b *Budget) await(ctx context.Context, w *waiter) (err error) {
 	check := time.NewTicker(stuckAfter / 4)
 	defer check.Stop()

@@ -177,9 +177,6 @@ func (b *Budget) Send(s *rpc.Stream, response any) error {
 	if !found {
 		return s.SendMsg(response)
 	}
-	if send, paged := attached.(func(*rpc.Stream) error); paged {
-		return send(s)
-	}
 	h := attached.(*Allocation)
 	message, err := rpc.Encode(nil, response)
 	if err != nil {
@@ -189,6 +186,3 @@ func (b *Budget) Send(s *rpc.Stream, response any) error {
 	h.Ready(len(message))
 	return s.Send(message, h.Release)
 }
-
-// SendInstead has a function send a response, which must then go through a Gate.
-func (b *Budget) SendInstead(response proto.Message, send func(*rpc.Stream) error) { b.attached.Store(response, send) }
