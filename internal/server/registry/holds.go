@@ -87,13 +87,13 @@ func (g Registry) SetHold(ctx context.Context, q membership.HoldRequest, retenti
 	}
 	var at membership.Horizon
 	var conditions []kv.Compare
+	var h membership.Hold
 	r, err := g.updateIf(ctx, func(*membership.View) []kv.Compare { return conditions }, func(r *membership.View) (_ []kv.Op, err error) {
 		if at, err = g.horizon(ctx, q.Revision); err != nil {
 			return nil, err
 		}
 		at.Retention = retention
-		h, err := r.Grant(q, at)
-		if err != nil {
+		if h, err = r.Grant(q, at); err != nil {
 			return nil, err
 		}
 		if _, renews := r.Hold(q.Name, at.Now); renews { // so the renewals of different holds do not conflict
@@ -106,9 +106,12 @@ func (g Registry) SetHold(ctx context.Context, q membership.HoldRequest, retenti
 	if err != nil {
 		return membership.Hold{}, 0, err
 	}
-	h, found := r.Hold(q.Name, at.Now)
-	if !found { // its record came too late
-		return h, 0, kv.ErrCompacted
+	// The record counts if it committed in time. Somebody may have released or replaced it since, so the view's revision shows
+	// that as well as its holds do.
+	inTime := h.By == 0 || r.Revision <= h.By
+	h.By = 0
+	if !inTime && !slices.Contains(r.Holds, h) {
+		return membership.Hold{}, 0, kv.ErrCompacted
 	}
 	return h, max(at.Now, r.Revision), nil
 }
