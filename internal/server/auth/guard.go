@@ -161,6 +161,19 @@ func (g *Guard) Check(ctx context.Context, caller Caller, right Right) error {
 	return g.logRefusal(caller, err)
 }
 
+// CheckRoot is Check, and also reports whether the caller may act as root, as everybody may while Auth is off.
+// Only fresh rules can say that it may not, since a leased copy may lack a grant.
+func (g *Guard) CheckRoot(ctx context.Context, caller Caller, right Right) (root bool, err error) {
+	if g.Allows(caller, AsRoot) {
+		return true, nil
+	}
+	x, err := g.passingAfresh(ctx, func(x *index) error { return x.judge(&g.tokens, caller, right) })
+	if err != nil {
+		return false, g.logRefusal(caller, err)
+	}
+	return x.judge(&g.tokens, caller, AsRoot) == nil, nil
+}
+
 // Allows reports whether Check would surely pass. It neither waits nor logs.
 func (g *Guard) Allows(caller Caller, right Right) bool {
 	l := g.lease.Load()

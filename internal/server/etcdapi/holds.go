@@ -35,14 +35,12 @@ type holdService struct {
 
 // holder returns who the caller is, if it has a right.
 func (s *holdService) holder(ctx context.Context, right auth.Right) (membership.Holder, error) {
-	if err := s.permit(ctx, right); err != nil {
-		return membership.Holder{}, err
-	}
 	if s.opts.Auth.Open() {
 		return membership.Holder{Root: true}, nil
 	}
 	caller := callerOf(ctx)
-	return membership.Holder{User: caller.Name(), Root: s.opts.Auth.Allows(caller, auth.AsRoot)}, nil
+	root, err := s.opts.Auth.CheckRoot(ctx, caller, right)
+	return membership.Holder{User: caller.Name(), Root: root}, err
 }
 
 func (s *holdService) Set(ctx context.Context, r *holdpb.SetHoldRequest) (*holdpb.Hold, error) {
