@@ -42,3 +42,10 @@ The first run failed 17 seeds, all because a watcher of every key met a restore,
 - A hold's bytes are neither counted nor limited, except by its age and by the disk. One user's hold can fill that, and refuse puts until it is broken.
 - `/api/gc-pin` keeps its name, for backups made by the last release's binary.
 - By reading, a held read of leased keys could fail as compacted after `recover` while the hold is listed as sound, since the leases' own rows are not held. One attempt did not show it.
+
+## With Auth
+
+`TestHoldsWithAuth` has three users set, list and release holds at once, through the real guard and registry, while the rules change and nodes fail. Its first ten seeds found two wrong answers, which are fixed:
+
+- A hold that another user released just after it was set was reported as compacted, since the answer came from a later view. It now comes from the record that was written.
+- A user who had just been made root saw only its own holds, since a leased copy of the rules may lack a grant. Every other refusal is checked against fresh rules, and now this one is.

@@ -179,7 +179,14 @@ func (n *authNode) Save(data []byte) error {
 	return nil
 }
 
-// The next four are called with the lock held.
+// The next five are called with the lock held.
+
+func (w *authWorld) boots() (all []*authBoot) {
+	for _, n := range w.nodes {
+		all = append(all, n.boot)
+	}
+	return all
+}
 
 func (n *authNode) start(disk []byte) {
 	b := &authBoot{authNode: n}
@@ -250,9 +257,18 @@ func (w *authWorld) fault(rng *rand.Rand) {
 	}
 }
 
+// An authRound is the time between two changes of playAuth's.
+type authRound struct {
+	world            *authWorld
+	boots            []*authBoot
+	enabled, granted bool // Auth is on; ann has the role root
+	change           func(auth.Edit)
+}
+
 // playAuth has root turn Auth on and off, and grant and revoke ann's one role, through nodes that fail. Once a change
 // has returned, each node must judge ann by it, or not at all. If it has shut her out, no write of hers may appear after a read.
-func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
+// After each change it calls afterChange, unless that is nil.
+func playAuth(t *testing.T, seed uint64, afterChange func(authRound)) (verdicts, writes int) {
 	ctx, stop := context.WithCancel(t.Context())
 	rng := rand.New(rand.NewPCG(seed, 0))
 	w := &authWorld{ctx: ctx, delays: rand.New(rand.NewPCG(seed, 1)), view: new(membership.View)}
@@ -280,7 +296,7 @@ func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
 	change := func(edit auth.Edit) {
 		for {
 			switch try(edit) {
-			case nil, auth.ErrUserExists, auth.ErrRoleNotGranted: // the last two follow an attempt that took effect
+			case nil, auth.ErrUserExists, auth.ErrRoleExists, auth.ErrRoleNotGranted: // these errors follow an attempt that took effect
 				return
 			}
 			w.fault(rng)
@@ -306,9 +322,7 @@ func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
 			if enabled && !granted {
 				w.data.revocations++
 			}
-			for _, n := range w.nodes {
-				boots = append(boots, n.boot)
-			}
+			boots = w.boots()
 		})
 		errs := make([]error, len(boots))
 		for i, b := range boots {
@@ -329,6 +343,9 @@ func playAuth(t *testing.T, seed uint64) (verdicts, writes int) {
 				t.Fatalf("seed %d: node %d judged by old rules at %v: %v", seed, i+1, time.Since(began), err)
 			}
 		}
+		if afterChange != nil {
+			afterChange(authRound{w, boots, enabled, granted, change})
+		}
 	}
 	w.locked(func() { writes = w.data.logged })
 	return verdicts, writes
@@ -342,7 +359,7 @@ func TestRevocations(t *testing.T) {
 	}
 	for seed := first; seed < first+seeds; seed++ {
 		synctest.Test(t, func(t *testing.T) {
-			if verdicts, writes := playAuth(t, seed); verdicts < 20 || writes < 20 {
+			if verdicts, writes := playAuth(t, seed, nil); verdicts < 20 || writes < 20 {
 				t.Errorf("seed %d reached only %d verdicts and %d writes", seed, verdicts, writes)
 			}
 		})
