@@ -117,6 +117,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | Entry | What it says |
 | --- | --- |
 | [one-admission](one-admission.md) | Each request is admitted once, at its origin, by its cost, into a window that follows goodput. |
+| [streamed-answers](streamed-answers.md) | A large answer is built whole. Sending it in pages lost: a compaction ends it half-way, and the rooms and rehearsals must stay. |
 | [queueing-delay](queueing-delay.md) | Admission and the controller go by how long work waits for the loop and the disk; a shorter line failed more operations. |
 | [classes](classes.md) | Batch work starts at a pace that follows the nodes' queues; it protects the mean, and not wholly the 99th percentile. |
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
