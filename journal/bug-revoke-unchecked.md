@@ -21,7 +21,7 @@ When a policy confines a key that is attached already, the deletion of its old r
 **What the fix broke.** A model testing it found that a user's own puts of confined keys starved its revocations, and that with 80 writable ranges its own puts failed each other.
 A restricted user then marked such rows with a hash of its rights, and left those out. Puts by a user with other rights still starved it.
 
-**The fix for that.** A revocation that has failed once takes a *turn*: a row that makes others' puts with that lease wait (`ttl/turn.go`). Its next attempt meets a still index, whoever the writers are. The marks are gone.
+**The fix for that.** A revocation that has failed once takes a *turn*: a row that makes others' puts with that lease wait (`ttl/attachlock.go`). Its next attempt meets a still index, whoever the writers are. The marks are gone.
 Safety still rests on the comparison alone, so a put that has waited 3 s ends the turn, and a node of an earlier release may ignore it.
 Comparing the forbidden keys themselves would be exact, but is refused beyond 100,000 keys in a group. Sealing first cannot be undone.
 
@@ -32,7 +32,7 @@ If it failed, it checked the keys again, and then compared only the ranges in wh
 
 A model reading that fix found the gap. A put never compared the rows of confined keys. Once it had been overtaken, it also skipped those between its user's ranges beyond the 32nd.
 
-**The fix.** A put's first attempt compares all those rows. If it fails, or would itself write one, its user joins the lease's *claim* (`ttl/claim.go`, `spec/claim.pml`).
+**The fix.** A put's first attempt compares all those rows. If it fails, or would itself write one, its user joins the lease's *claim* (`ttl/writerlist.go`, `spec/claim.pml`).
 That has a row for each set of rights, and a head. Whoever attaches a key that one of them may not write deletes the claim in the same transaction.
 So a claimant compares two rows, and no put of an allowed key can fail it, whoever makes that.
 

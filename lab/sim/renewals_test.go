@@ -116,7 +116,7 @@ func TestANearlyFullDiskRefusesNoWriteThatEndsSomething(t *testing.T) {
 		return err
 	})
 	do("settling a receipt", func() error { _, err := ttl.Receipt{Lease: id, Nonce: 1}.Settle(n); return err })
-	do("taking a turn", func() error { _, err := ttl.TakeTurn(n, id); return err })
+	do("taking a turn", func() error { _, err := ttl.LockAttaching(n, id); return err })
 	do("a restore's start of a lease", func() error { _, err := ttl.Restart(underClaim{n}, held[:1]); return err })
 	do("releasing a held lease", func() error {
 		_, err := ttl.Release(n, 0)

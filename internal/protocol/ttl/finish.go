@@ -117,7 +117,7 @@ func (s trustingStore) smallEnd(header kv.Record, index kv.Answer) (end *kv.Txn,
 type sleeper interface{ Sleep(time.Duration) bool }
 
 // Finish deletes a lease and its keys, if it is sealed. No client may be told that a lease has ended before that. If the
-// store can sleep, Finish leaves the work to whoever is deleting pieces, unless they stop for a turn.
+// store can sleep, Finish leaves the work to whoever is deleting pieces, unless they stop for a headStart.
 func Finish(s Store, id int64) (kv.Revision, error) {
 	var seen kv.Revision // the header's
 	var still time.Duration
@@ -130,7 +130,7 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 		if header.Modified != seen {
 			seen, still = header.Modified, 0
 		}
-		if waits && savedOf(header).Ending && still < turn {
+		if waits && savedOf(header).Ending && still < headStart {
 			if !waiter.Sleep(pollEvery) {
 				return 0, kv.ErrUnavailable
 			}

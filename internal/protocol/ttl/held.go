@@ -248,11 +248,11 @@ func Restart(s Store, leases []Bound) (ended int, err error) {
 	return whileOpen(s, leases, func(l Lease) []kv.Op { return []kv.Op{l.put(timerRow)} })
 }
 
-// Prolong is Restart, but leaves those that are held as they are. It also deletes their claims, whose users may not be
+// Prolong is Restart, but leaves those that are held as they are. It also deletes their writer lists, whose users may not be
 // allowed to write the keys that Attach has added. So a restore calls it between its last Attach and the opening of its keys.
 func Prolong(s Store, leases []Bound) (ended int, err error) {
 	return whileOpen(s, leases, func(l Lease) []kv.Op {
-		return []kv.Op{when(exists(rowOf(l.ID, timerRow)), l.put(timerRow)), remove(claimOf(l.ID))}
+		return []kv.Op{when(exists(rowOf(l.ID, timerRow)), l.put(timerRow)), remove(writerListOf(l.ID))}
 	})
 }
 

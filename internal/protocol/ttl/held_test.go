@@ -16,11 +16,11 @@ import (
 func TestHeldLeasesStartOnceNoClaimIsLeft(t *testing.T) {
 	s := newStore(t)
 	s.view.Policies = policy.Table{{Prefix: "eu/", Sites: []plan.Site{"a"}}}
-	claims := []string{keys.User("claim"), keys.User("eu/person/claim")}
-	for _, claim := range claims {
-		staked, err := s.Do(&kv.Txn{Then: []kv.Op{put(keys.Point(claim), nil)}})
+	lists := []string{keys.User("claim"), keys.User("eu/person/claim")}
+	for _, writerList := range lists {
+		staked, err := s.Do(&kv.Txn{Then: []kv.Op{put(keys.Point(writerList), nil)}})
 		s.must(err)
-		s.must(Enlist(s, claim, staked.Revision))
+		s.must(Enlist(s, writerList, staked.Revision))
 	}
 	for _, row := range s.read(keys.Leases) {
 		if bytes.Contains(row.Value, []byte("person")) {
@@ -33,10 +33,10 @@ func TestHeldLeasesStartOnceNoClaimIsLeft(t *testing.T) {
 	}
 	s.must(Hold(s, held))
 	s.grant(Lease{-1, 10}, "eu/other") // so that a page ends among one lease's rows
-	for _, claim := range claims {
+	for _, writerList := range lists {
 		s.must(startAbandoned(s))
 		s.expect(keys.Prefix(leaseTable), 2*len(held)+3)
-		s.must(doAll(s, []kv.Op{remove(keys.Point(claim))}))
+		s.must(doAll(s, []kv.Op{remove(keys.Point(writerList))}))
 	}
 	running := s.read(rowOf(-1, timerRow))[0].Modified
 	s.must(startAbandoned(s))
@@ -122,16 +122,16 @@ func TestOnlyALeaseThatIsOpenTakesARestoresKeys(t *testing.T) {
 }
 
 func TestARestoreEndsTheClaimsOnItsLeases(t *testing.T) {
-	s, who := newStore(t), NewClaimant("ann", keys.Set{keys.Point(keys.User("hers"))})
+	s, who := newStore(t), NewWriter("ann", keys.Set{keys.Point(keys.User("hers"))})
 	s.grant(Lease{7, 10})
 	bound, err := Binding{}.Bind(s, []Lease{{7, 10}})
 	s.must(err)
 	_, err = who.Join(s, []int64{7})
 	s.must(err)
-	s.expect(claimOf(7), 2)
+	s.expect(writerListOf(7), 2)
 	_, err = Prolong(s, bound)
 	s.must(err)
-	s.expect(claimOf(7), 0)
+	s.expect(writerListOf(7), 0)
 }
 
 // A restore loads its keys at revisions from its beginning, so a later tombstone would make them look like orphans.

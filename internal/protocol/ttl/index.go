@@ -141,7 +141,7 @@ func Unwrap(t *kv.Txn, result *kv.Result) {
 	if result.Succeeded {
 		branch = t.Then
 	}
-	result.Ops = result.Ops[:len(branch)] // without any guard
+	result.Ops = result.Ops[:len(branch)] // without any requirement
 	for i := range branch {
 		if op := &branch[i]; op.Kind == kv.OpTxn {
 			Unwrap(op.Txn, result.Ops[i].Txn)

@@ -14,15 +14,15 @@ import (
 type memo struct {
 	void      bool          // a Receipt was never issued, or Withdraw has deleted a key that some call may wait with
 	withdrawn []kv.Revision // for Withdraw
-	claimants []Claimant
-	allowed   string // of a pass, as in a Claimant
+	writers   []Writer
+	allowed   string // of a pass, as in a Writer
 }
 
 // Code implements codec.Value. A keys.Span has none of these fields.
 func (m *memo) Code(c *codec.Coder) {
 	codec.Bool(c, 20, &m.void)
 	codec.Slice(c, 21, &m.withdrawn, func(c *codec.Coder, rev *kv.Revision) { codec.Int(c, 1, rev) })
-	codec.Values(c, 22, &m.claimants)
+	codec.Values(c, 22, &m.writers)
 	codec.String(c, 23, &m.allowed)
 }
 

@@ -8,10 +8,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 )
 
-// withPass returns a store whose lease 1 has lost a key that a claimant may not write, and a check that stores a pass.
-func withPass(t *testing.T) (s *testStore, who Claimant, check func()) {
+// withPass returns a store whose lease 1 has lost a key that a writer may not write, and a check that stores a pass.
+func withPass(t *testing.T) (s *testStore, who Writer, check func()) {
 	allowed := keys.Set{keys.Point(keys.User("hers"))}
-	s, who = newStore(t), NewClaimant("ann", allowed)
+	s, who = newStore(t), NewWriter("ann", allowed)
 	s.grant(Lease{1, 10}, "his")
 	s.must(doAll(s, []kv.Op{remove(keys.Point(keys.User("his")))}))
 	return s, who, func() {
@@ -21,7 +21,7 @@ func withPass(t *testing.T) (s *testStore, who Claimant, check func()) {
 	}
 }
 
-func (s *testStore) expectPass(who Claimant, want bool) {
+func (s *testStore) expectPass(who Writer, want bool) {
 	s.t.Helper()
 	if has, err := who.HasPass(s, 1); has != want || err != nil {
 		s.t.Errorf("there is a pass: %v (%v)", has, err)

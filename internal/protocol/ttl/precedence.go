@@ -14,8 +14,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 )
 
-// turn is how long a reaper leaves to each that is ahead of it.
-const turn = time.Second
+// headStart is how long a reaper leaves to each that is ahead of it.
+const headStart = time.Second
 
 // A headway is a sign that some reaper is working through the leases that are due.
 type headway struct {
@@ -26,7 +26,7 @@ type headway struct {
 // noteHeadway takes in that a lease has been sealed or finished. Of the recent ones, it remembers that which had waited
 // longest. It needs the lock.
 func (r *reaper) noteHeadway(w *watched, now clock.Instant) {
-	if w.overdue && (w.overdueAt <= r.headway.since || now.Sub(r.headway.at) > turn/2) {
+	if w.overdue && (w.overdueAt <= r.headway.since || now.Sub(r.headway.at) > headStart/2) {
 		r.headway = headway{at: now, since: w.overdueAt}
 	}
 }
@@ -69,11 +69,11 @@ func (r *reaper) hasTurn(w *watched) bool {
 	if r.headway.since <= w.since {
 		from = max(from, r.headway.at)
 	}
-	now, begins := r.Now(), later(from, time.Duration(ahead)*turn)
+	now, begins := r.Now(), later(from, time.Duration(ahead)*headStart)
 	if begins <= now {
 		return true
 	}
-	w.due = min(begins, now.Add(turn)) // a team may go down meanwhile
+	w.due = min(begins, now.Add(headStart)) // a team may go down meanwhile
 	heap.Push(&r.waiting, w)
 	return false
 }

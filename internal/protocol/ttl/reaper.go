@@ -114,7 +114,7 @@ func Reap(n Node, k *Keeper) *Ages {
 
 // divide keeps one reaper for each group that is believed to hold some of the node's duties, and onlookers for the other leases.
 func (c *crew) divide() {
-	for ok := true; ok; ok = c.Sleep(turn) {
+	for ok := true; ok; ok = c.Sleep(headStart) {
 		var next []*reaper
 		old, others := c.all(), keys.Set{everyLease.of(leaseTable)}
 		for _, d := range dutiesOf(c.Membership(), c.Self(), c.Failing) {

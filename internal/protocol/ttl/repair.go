@@ -21,8 +21,8 @@ import (
 const (
 	// LostTTL is the TTL, in seconds, of a lease that is known only from its keys.
 	LostTTL = 60
-	// repairTurn is how long each team has for a repair before the next joins in.
-	repairTurn = 15 * time.Second
+	// repairHeadStart is how long each team has for a repair before the next joins in.
+	repairHeadStart = 15 * time.Second
 )
 
 // ErrUnrepaired means that a lease's index cannot be trusted yet. It comes with kv.ErrUnavailable or kv.ErrInDoubt.
@@ -129,7 +129,7 @@ func (s trustingStore) removeHeader(header kv.Record) []kv.Op {
 // repair starts a repair whenever one is owed. One node of each team has that job, and they take turns.
 func repair(n Node) {
 	var screen Screen
-	for owedSince := n.Now(); n.Sleep(turn); {
+	for owedSince := n.Now(); n.Sleep(headStart); {
 		view := n.Membership()
 		duties := dutiesOf(view, n.Self(), n.Failing)
 		if !leadsTeam(duties) {
@@ -142,7 +142,7 @@ func repair(n Node) {
 			if owedSince = n.Now(); !screen.Clear(view) && (suspects{after: goalOf(view)}).record(n) == nil {
 				_ = screen.Refresh(n, n.Now())
 			}
-		case n.Now().Sub(owedSince) >= time.Duration(duties[0].team)*repairTurn:
+		case n.Now().Sub(owedSince) >= time.Duration(duties[0].team)*repairHeadStart:
 			repairAll(n, goalOf(view))
 		}
 	}
@@ -165,7 +165,7 @@ func repairAll(n Node, goal progress) {
 		}
 		r.mend()
 		started = started || startAll(r) == nil
-		if publish() || !n.Sleep(min(turn+n.Now().Sub(began), 5*turn)) {
+		if publish() || !n.Sleep(min(headStart+n.Now().Sub(began), 5*headStart)) {
 			return
 		}
 	}

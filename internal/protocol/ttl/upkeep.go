@@ -20,7 +20,7 @@ const (
 // tidy drops the index rows of keys that have been detached, and hides the keys that a policy has since confined.
 func tidy(n Node) {
 	var tidied kv.Revision // the membership's, then
-	for last := n.Now(); n.Sleep(turn); {
+	for last := n.Now(); n.Sleep(headStart); {
 		view := n.Membership()
 		if view.Revision == tidied && n.Now().Sub(last) < tidyEvery {
 			continue

@@ -9,7 +9,7 @@ import (
 
 // Under Auth, whoever uses a lease needs a right to all its keys. Those are found by reads, so the write that follows must
 // fail if another key has been attached since. It compares the index rows of just the keys that the caller may not write,
-// as far as their names tell. If other puts still fail a revocation, it takes a Turn. If they fail a put, it joins a claim.
+// as far as their names tell. If other puts still fail a revocation, it takes an AttachLock. If they fail a put, it joins a writer list.
 
 // Each range of named rows that is left out costs a read, or a comparison. A put leaves out mostRanges for each lease, and
 // mostInAll in all. With many more, groups would take it for costly, and admit one at a time. Reads and revocations
@@ -23,7 +23,7 @@ type Clearance struct {
 	hashed []kv.Compare // of the others, which may stand for any key
 	// A put compares the named rows in fewer ranges, and the others. The vague ranges may have rows of allowed keys too.
 	exact, vague []kv.Compare
-	unpassed     []int64 // the leases whose claims it relies on, and for which its user has no pass
+	unpassed     []int64 // the leases whose writer lists it relies on, and for which its user has no pass
 }
 
 // Vet is Keys for a caller who may write a set of keys, whose rows it passes over. wanted must accept no part of that set.
@@ -161,31 +161,31 @@ func (c Clearance) EndedBy(attaching *kv.Txn) bool {
 	return slices.ContainsFunc(c.vague, func(rows kv.Compare) bool { return writes.Touches(rows.Span) })
 }
 
-// Claimed returns the clearance for a put that no allowed key can end, in the leases whose claims its user has joined. The
-// claims must have been read before Vet. The exact ranges are still compared, since earlier releases heed no claim.
-func (c Clearance) Claimed(claims Claims, who Claimant) Clearance {
-	claimed, last := Clearance{exact: slices.Clone(c.exact)}, int64(0)
+// Listed returns the clearance for a put that no allowed key can end, in the leases whose writer lists its user has joined. The
+// writer lists must have been read before Vet. The exact ranges are still compared, since earlier releases heed no writer list.
+func (c Clearance) Listed(lists WriterLists, who Writer) Clearance {
+	listed, last := Clearance{exact: slices.Clone(c.exact)}, int64(0)
 	for _, rows := range c.vague {
 		id := idOf(rows.Span.Start)
-		if stands := claims.standing(id, who); stands == nil {
-			claimed.vague = append(claimed.vague, rows)
+		if stands := lists.standing(id, who); stands == nil {
+			listed.vague = append(listed.vague, rows)
 		} else if id != last {
-			claimed.exact, last = append(claimed.exact, stands...), id
-			if !claims.hasPass(id, who) {
-				claimed.unpassed = append(claimed.unpassed, id)
+			listed.exact, last = append(listed.exact, stands...), id
+			if !lists.hasPass(id, who) {
+				listed.unpassed = append(listed.unpassed, id)
 			}
 		}
 	}
-	return claimed
+	return listed
 }
 
-// Guard makes what Attaching has returned fail with kv.ErrUnrehearsed unless the clearance holds.
-func (c Clearance) Guard(attaching *kv.Txn) {
+// Require makes what Attaching has returned fail with kv.ErrUnrehearsed unless the clearance holds.
+func (c Clearance) Require(attaching *kv.Txn) {
 	if holds := slices.Concat(c.exact, c.vague); len(holds) > 0 {
-		attaching.Then, attaching.Else = append(attaching.Then, guard(holds)), append(attaching.Else, guard(holds))
+		attaching.Then, attaching.Else = append(attaching.Then, requirement(holds)), append(attaching.Else, requirement(holds))
 	}
 }
 
-func guard(holds []kv.Compare) kv.Op {
+func requirement(holds []kv.Compare) kv.Op {
 	return kv.Op{Kind: kv.OpTxn, Txn: &kv.Txn{If: holds, Else: []kv.Op{{Kind: kv.OpGiven, Failure: kv.Unrehearsed}}}}
 }

@@ -23,8 +23,8 @@ const (
 	fewLeases = 8
 	// A queue has at most maxWorkers, of one lease each. That of crowds has crowdWorkers, of up to maxBatch.
 	maxWorkers, crowdWorkers, maxBatch = 64, 4, 512
-	// Between two attempts at a lease, a reaper pauses for one more turn each time, up to mostTurns.
-	mostTurns = 8
+	// Between two attempts at a lease, a reaper pauses for one more headStart each time, up to mostHeadStarts.
+	mostHeadStarts = 8
 )
 
 // A queue is a heap of leases by when they are due.
@@ -204,20 +204,20 @@ func (r *reaper) release(q *queue, jobs []job, large []int64, err error) {
 		if r.leases[w.id] != w || w.queue != nil {
 			continue
 		}
-		turns, sealedSince := 0, j.lapse != nil && w.timer == 0
+		headStarts, sealedSince := 0, j.lapse != nil && w.timer == 0
 		switch {
 		case slices.Contains(large, w.id): // it is tried alone, at once
 		case errors.Is(err, errOvertaken), err == nil && sealedSince:
 			r.schedule(w, now) // if it is still there, somebody else is at work on it
 			continue
 		case err == nil:
-			turns = mostTurns
+			headStarts = mostHeadStarts
 		case len(jobs) > 1: // likewise, since the failure may have been another's
 		default:
-			w.attempts = min(w.attempts+1, mostTurns)
-			turns = w.attempts
+			w.attempts = min(w.attempts+1, mostHeadStarts)
+			headStarts = w.attempts
 		}
-		w.due, w.passedOver = now.Add(time.Duration(turns)*turn), errors.Is(err, errPassedOver)
+		w.due, w.passedOver = now.Add(time.Duration(headStarts)*headStart), errors.Is(err, errPassedOver)
 		heap.Push(&r.toRetry, w)
 	}
 }

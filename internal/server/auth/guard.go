@@ -60,9 +60,9 @@ type Guard struct {
 	node   Node
 	logger *slog.Logger
 
-	lease  atomic.Pointer[lease] // never nil; only Run stores it
-	next   atomic.Pointer[round] // the read of the records that has yet to begin
-	wanted chan struct{}         // somebody waits for next
+	lease  atomic.Pointer[rulesLease] // never nil; only Run stores it
+	next   atomic.Pointer[round]      // the read of the records that has yet to begin
+	wanted chan struct{}              // somebody waits for next
 
 	changing turns[struct{}] // this node's changes go one at a time, or they would only make each other start again
 	replaced *index          // by the last of those; belongs to their turn
@@ -91,7 +91,7 @@ func NewGuard(node Node, saved []byte, logger *slog.Logger) *Guard {
 	g.tokens.present.Store(&reading{revision: clock.FromTime(g.tokens.began), at: g.tokens.began})
 	x := g.load(saved)
 	g.saved.Store(x)
-	g.lease.Store(&lease{index: x})
+	g.lease.Store(&rulesLease{index: x})
 	g.next.Store(newRound())
 	return g
 }

@@ -18,13 +18,13 @@ import (
 // waits that long from the last poll of a node that it cannot reach, and a node stops serving that long after the system
 // group does. See journal/auth.md for the trade.
 const (
-	// guardedTerm, with Auth on, outlasts voters that are slow, and a failover that holds up a change of the rules. Yet a
+	// enabledTerm, with Auth on, outlasts voters that are slow, and a failover that holds up a change of the rules. Yet a
 	// change that has to wait it out returns within 3.2 s. See journal/revocations.md.
-	guardedTerm = 2800 * time.Millisecond
+	enabledTerm = 2800 * time.Millisecond
 	// openTerm, with Auth off, always has 30 s left: as long as data groups serve without the system group.
 	openTerm = 36 * time.Second
 	// A lease is renewed this often. A node that can send but not hear asks once more, so a change may wait that much longer.
-	guardedRenewal, openRenewal = 200 * time.Millisecond, 6 * time.Second
+	enabledRenewal, openRenewal = 200 * time.Millisecond, 6 * time.Second
 
 	retryPause = 100 * time.Millisecond
 	// readTimeout bounds a read of the records, and a request's wait for one.
@@ -38,20 +38,20 @@ func outlast(term time.Duration) time.Duration { return term + term/18 }
 
 func (x *index) term() time.Duration {
 	if x.Enabled {
-		return guardedTerm
+		return enabledTerm
 	}
 	return openTerm
 }
 
 func (x *index) renewal() time.Duration {
 	if x.Enabled {
-		return guardedRenewal
+		return enabledRenewal
 	}
 	return openRenewal
 }
 
-// A lease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
-type lease struct {
+// A rulesLease is a copy of the rules, and how long it may be used. It is never modified, and never saved.
+type rulesLease struct {
 	*index
 	until clock.Instant
 	// By Go's clock, it lasts until surely however that is slewed, and ends at wallUntil at the latest.
@@ -60,14 +60,14 @@ type lease struct {
 	enablingSeen moment
 }
 
-func newLease(x *index, asked time.Time, steady clock.Instant) *lease {
+func newLease(x *index, asked time.Time, steady clock.Instant) *rulesLease {
 	term := x.term()
-	return &lease{index: x, until: steady.Add(term), surely: asked.Add(term / 8 * 7), wallUntil: asked.Add(term).Round(0)}
+	return &rulesLease{index: x, until: steady.Add(term), surely: asked.Add(term / 8 * 7), wallUntil: asked.Add(term).Round(0)}
 }
 
 // valid asks the wall clock too, since a frozen machine's monotonic clock may have stood still. Every request calls it, so it
 // reads the node's, which takes system calls, only near the end.
-func (l *lease) valid(node Node) bool {
+func (l *rulesLease) valid(node Node) bool {
 	now := time.Now()
 	return now.Before(l.wallUntil) && (now.Before(l.surely) || node.Now() < l.until)
 }

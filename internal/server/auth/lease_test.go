@@ -24,14 +24,14 @@ func TestAChangeOutlastsALeaseWhileBothClocksAreSlewedAsFarAsLinuxAllows(t *test
 }
 
 func TestAChangeWaitsNoLongerThanWasPromised(t *testing.T) {
-	if guarded, open := outlast(guardedTerm), outlast(openTerm); guarded > 3200*time.Millisecond || open > 38*time.Second {
+	if guarded, open := outlast(enabledTerm), outlast(openTerm); guarded > 3200*time.Millisecond || open > 38*time.Second {
 		t.Errorf("it waits %v, or %v to enable Auth", guarded, open)
 	}
 }
 
 // Such a node last asks for a lease one renewal after it last heard an answer.
 func TestAChangeWaitsNoLongerThanWasPromisedForANodeThatCannotHear(t *testing.T) {
-	if waits := guardedRenewal + outlast(guardedTerm); waits > 3200*time.Millisecond {
+	if waits := enabledRenewal + outlast(enabledTerm); waits > 3200*time.Millisecond {
 		t.Errorf("it waits %v", waits)
 	}
 }
@@ -77,7 +77,7 @@ func timeARevocation(t *testing.T, failover time.Duration) (took time.Duration) 
 }
 
 func TestAWholeRevocationBesideASilentNodeTakesNoLongerThanWasPromised(t *testing.T) {
-	if took := timeARevocation(t, 0); took > 3200*time.Millisecond || took < outlast(guardedTerm) {
+	if took := timeARevocation(t, 0); took > 3200*time.Millisecond || took < outlast(enabledTerm) {
 		t.Errorf("it took %v", took)
 	}
 }
@@ -140,12 +140,12 @@ func TestALeaseCountsFromWhenItWasAskedFor(t *testing.T) {
 		n := new(pausingNode)
 		g := start(t, &n.loneNode, nil).protect().change(many(1)).beside(n)
 		for range 2 { // the first answer is held up for most of a term, and so is the next
-			n.pause.Store(int64(guardedTerm - guardedRenewal))
+			n.pause.Store(int64(enabledTerm - enabledRenewal))
 			for n.pause.Load() != 0 {
 				time.Sleep(time.Millisecond)
 			}
 		}
-		time.Sleep(guardedRenewal + time.Millisecond)
+		time.Sleep(enabledRenewal + time.Millisecond)
 		if g.Allows(ann, readOf(0)) {
 			t.Error("the lease has lasted for more than a term since it was asked for")
 		}

@@ -229,7 +229,7 @@ func TestACutOffNodeObeysAPasswordOnlyWhileItHasALease(t *testing.T) {
 		root := g.token(Root)
 		for _, want := range []error{nil, ErrUnconfirmed, nil} {
 			n.cut.Store(want != nil)
-			time.Sleep(guardedTerm)
+			time.Sleep(enabledTerm)
 			_, loginErr := g.LoginLastKnown(t.Context(), Caller{}, Root, "right")
 			if err := g.CheckLastKnown(t.Context(), root, AsRoot); err != want || loginErr != want {
 				t.Errorf("a token gave %v and a password %v, want %v", err, loginErr, want)

@@ -17,7 +17,7 @@ const ErrUnconfirmed Refusal = "this node cannot reach the system group, so it c
 
 const (
 	// A survey of those copies counts for surveyLasts from its beginning, which is less than a lease would.
-	surveyLasts = guardedTerm - guardedRenewal
+	surveyLasts = enabledTerm - enabledRenewal
 	// Calls wait for the first surveyWait of it. They wait for less if Auth seems to be off, as it is for good in most clusters.
 	surveyWait, openSurveyWait = time.Second, 250 * time.Millisecond
 )

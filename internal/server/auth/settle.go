@@ -79,10 +79,10 @@ func (g *Guard) settle(ctx context.Context) error {
 	}
 	began.at = called
 	s := &settlement{
-		guard: g, rules: x, term: guardedTerm, finalized: view.Active(version.RowChecksums),
+		guard: g, rules: x, term: enabledTerm, finalized: view.Active(version.RowChecksums),
 		listedAt: began.revision, news: make(chan func()),
 	}
-	lapse := began.lapse(guardedTerm)
+	lapse := began.lapse(enabledTerm)
 	if x.enabling != "" {
 		s.term, lapse = openTerm, later(lapse, earlier(began, g.lease.Load().enablingSeen).lapse(openTerm))
 	}
@@ -268,7 +268,7 @@ func (g *Guard) confirmAt(ctx context.Context, m membership.Member, fence kv.Rev
 
 func (s *settlement) hearWriting(p *party) {
 	if !p.confirmed {
-		p.writingUntil = s.guard.node.Now().Add(guardedTerm)
+		p.writingUntil = s.guard.node.Now().Add(enabledTerm)
 	}
 }
 
@@ -288,7 +288,7 @@ func (s *settlement) inquire(ctx context.Context, waiting []*party, fence, prese
 		}
 		return
 	}
-	question := liveness.RulesQuestion{Applied: s.rules.revision, Timeout: guardedTerm}
+	question := liveness.RulesQuestion{Applied: s.rules.revision, Timeout: enabledTerm}
 	var missing []*party
 	for _, p := range waiting {
 		if p.worthAsking(fence, present) {
@@ -314,7 +314,7 @@ func (s *settlement) inquire(ctx context.Context, waiting []*party, fence, prese
 func (s *settlement) hearVoters(p *party, last wire.LastPoll, reached kv.Revision) {
 	asked := moment{s.guard.node.Now().Add(-last.Ago), last.Highest}
 	p.lapse = earlier(p.lapse, asked.lapse(s.term))
-	ends := asked.lapse(guardedTerm).at
+	ends := asked.lapse(enabledTerm).at
 	if p.unleased.revision < s.fence() {
 		p.unleased = moment{ends, reached}
 	}

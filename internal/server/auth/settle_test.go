@@ -162,7 +162,7 @@ func TestUntilFinalizeARevocationWaitsAWholeTermForASilentNode(t *testing.T) {
 			time.Sleep(time.Minute)
 			began := time.Now()
 			g.change(DeleteUser("ann"))
-			if took := time.Since(began); took < outlast(guardedTerm) != confirms || took > 3200*time.Millisecond {
+			if took := time.Since(began); took < outlast(enabledTerm) != confirms || took > 3200*time.Millisecond {
 				t.Errorf("the other node confirms: %v; it took %v", confirms, took)
 			}
 		})

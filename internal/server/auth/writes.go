@@ -186,7 +186,7 @@ func (w *writes) inherit(asOf kv.Revision, x *index) {
 	if x.Enabled {
 		t := &tally{count: 1}
 		w.revoke(t)
-		w.abandon(t, asOf+clock.Revisions(guardedTerm))
+		w.abandon(t, asOf+clock.Revisions(enabledTerm))
 	}
 	if !x.Enabled || x.enabling != "" {
 		w.open.Add(1)

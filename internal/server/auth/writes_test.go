@@ -135,9 +135,9 @@ func TestALeaderLogsASlowWriteUntilItsRevocationReturns(t *testing.T) {
 		leader, sender := start(t, n, nil).protect().change(many(1)), start(t, n, nil)
 		synctest.Wait()
 		rules := sender.BeginWrite(func() Caller { return ann }).Rules()
-		time.Sleep(2 * guardedTerm)
+		time.Sleep(2 * enabledTerm)
 		stamp := n.Present(t.Context()) + clock.Revisions(clock.MaxLead)
-		if !leader.Extend(rules, stamp) || leader.Extend(rules, stamp+clock.Revisions(guardedTerm)) || leader.Extend(0, stamp) {
+		if !leader.Extend(rules, stamp) || leader.Extend(rules, stamp+clock.Revisions(enabledTerm)) || leader.Extend(0, stamp) {
 			t.Error("the leader does not go by its own lease")
 		}
 		if leader.change(DeleteUser("ann")); n.Present(t.Context()) <= stamp || leader.Extend(rules, n.Present(t.Context())) {
@@ -175,7 +175,7 @@ func TestALeaderLogsASlowWriteAfterChangesThatTakeNoRightAway(t *testing.T) {
 			synctest.Wait()
 			rules := sender.BeginWrite(func() Caller { return ann }).Rules()
 			leader.change(c.edits...)
-			if time.Sleep(2 * guardedTerm); leader.Extend(rules, n.Present(t.Context())) != c.logs {
+			if time.Sleep(2 * enabledTerm); leader.Extend(rules, n.Present(t.Context())) != c.logs {
 				t.Errorf("after %s, the leader logs her write: %v", name, !c.logs)
 			}
 		})

@@ -15,16 +15,16 @@ import (
 const (
 	// mostVettings bounds the attempts at a write whose leases keep gaining keys that must be checked.
 	mostVettings = 8
-	// Each user who joins a claim fails the puts that are under way. So those make up to mostClaimings, within longestTurn.
-	mostClaimings = 128
-	// Whoever has waited longestTurn for a turn ends it, since its holder may have died. It first looks after turnPoll.
-	longestTurn, turnPoll = 3 * time.Second, 20 * time.Millisecond
+	// Each user who joins a writer list fails the puts that are under way. So those make up to mostListings, within longestAttachLock.
+	mostListings = 128
+	// Whoever has waited longestAttachLock for an attach lock ends it, since its holder may have died. It first looks after attachLockPoll.
+	longestAttachLock, attachLockPoll = 3 * time.Second, 20 * time.Millisecond
 )
 
-// revoke ends a lease, if the caller may write all its keys. Once a put has overtaken that check, it takes a turn.
+// revoke ends a lease, if the caller may write all its keys. Once a put has overtaken that check, it takes an attach lock.
 func (s *service) revoke(ctx context.Context, id int64) (kv.Revision, error) {
-	var turn ttl.Turn
-	defer func() { _ = turn.End(s.leaseStore(context.WithoutCancel(ctx))) }() // or else a put does
+	var lock ttl.AttachLock
+	defer func() { _ = lock.End(s.leaseStore(context.WithoutCancel(ctx))) }() // or else a put does
 	store := s.leaseStore(ctx)
 	for range mostVettings {
 		cleared, err := s.vet(ctx, store, id)
@@ -34,7 +34,7 @@ func (s *service) revoke(ctx context.Context, id int64) (kv.Revision, error) {
 		if rev, err := cleared.Revoke(store, id); !errors.Is(err, ttl.ErrUncleared) {
 			return rev, err
 		}
-		if turn, err = ttl.TakeTurn(store, id); err != nil {
+		if lock, err = ttl.LockAttaching(store, id); err != nil {
 			return 0, unapplied(err)
 		}
 	}
@@ -55,10 +55,10 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	if len(ids) == 0 {
 		return s.write(ctx, txn)
 	}
-	for attempt, began := 0, time.Now(); attempt < mostVettings || attempt < mostClaimings && time.Since(began) < longestTurn; attempt++ {
+	for attempt, began := 0, time.Now(); attempt < mostVettings || attempt < mostListings && time.Since(began) < longestAttachLock; attempt++ {
 		switch result, err := s.attach(ctx, txn, ids, attempt > 0); {
-		case errors.Is(err, kv.ErrUnrehearsed), attempt == 0 && errors.Is(err, kv.ErrTooCostly): // a claim compares less
-			if err := outwaitTurn(s.leaseStore(ctx), ids); err != nil {
+		case errors.Is(err, kv.ErrUnrehearsed), attempt == 0 && errors.Is(err, kv.ErrTooCostly): // a writer list compares less
+			if err := outwaitAttachLock(s.leaseStore(ctx), ids); err != nil {
 				return result, unapplied(err)
 			}
 		case errors.Is(err, kv.ErrNoSuchLease):
@@ -73,14 +73,14 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 	return kv.Result{}, ttl.ErrUncleared
 }
 
-// attach fails with kv.ErrUnrehearsed during a turn, or if a lease has gained a key that must be checked. Few leases have a
-// claim, so unless claiming is set, it fails if one does.
-func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, claiming bool) (result kv.Result, err error) {
-	var claims ttl.Claims
-	var claimant ttl.Claimant
+// attach fails with kv.ErrUnrehearsed during an attach lock, or if a lease has gained a key that must be checked. Few leases have a
+// writer list, so unless listing is set, it fails if one does.
+func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, listing bool) (result kv.Result, err error) {
+	var lists ttl.WriterLists
+	var writer ttl.Writer
 	store := s.leaseStore(ctx)
-	if claiming {
-		if claimant, claims, err = s.claim(ctx, ids); err != nil {
+	if listing {
+		if writer, lists, err = s.joinLists(ctx, ids); err != nil {
 			return result, unapplied(err)
 		}
 	}
@@ -88,46 +88,46 @@ func (s *service) attach(ctx context.Context, txn *kv.Txn, ids []int64, claiming
 	if err != nil {
 		return result, err
 	}
-	allowed := func(who ttl.Claimant) keys.Set { return s.allowedTo(ctx, who) }
-	attaching, err := claims.Attaching(store, txn, allowed, s.opts.Auth.Cell)
+	allowed := func(who ttl.Writer) keys.Set { return s.allowedTo(ctx, who) }
+	attaching, err := lists.Attaching(store, txn, allowed, s.opts.Auth.Cell)
 	if err != nil {
 		return result, err
 	}
-	if !claiming && cleared.EndedBy(attaching) {
+	if !listing && cleared.EndedBy(attaching) {
 		return s.attach(ctx, txn, ids, true)
 	}
-	if cleared = cleared.Claimed(claims, claimant); !s.opts.Auth.Open() { // or else nobody takes turns
-		cleared = cleared.OutsideTurns(ids)
+	if cleared = cleared.Listed(lists, writer); !s.opts.Auth.Open() { // or else nobody takes attach locks
+		cleared = cleared.WhileUnlocked(ids)
 	}
-	if claimant != (ttl.Claimant{}) && claimant == s.claimantOf(ctx) { // or else the check may have gone by other rights
-		cleared.Pass(attaching, claimant)
+	if writer != (ttl.Writer{}) && writer == s.writerOf(ctx) { // or else the check may have gone by other rights
+		cleared.Pass(attaching, writer)
 	}
-	cleared.Guard(attaching)
+	cleared.Require(attaching)
 	if result, err = s.write(ctx, attaching); err == nil {
 		ttl.Unwrap(txn, &result)
 	}
 	return result, err
 }
 
-// claim returns the claims of some leases. A caller who may not write every key joins them.
-func (s *service) claim(ctx context.Context, ids []int64) (who ttl.Claimant, claims ttl.Claims, err error) {
+// joinLists returns the writer lists of some leases. A caller who may not write every key joins them.
+func (s *service) joinLists(ctx context.Context, ids []int64) (who ttl.Writer, lists ttl.WriterLists, err error) {
 	if s.opts.Auth.Version().Permits(callerOf(ctx), auth.ToWrite(keys.Clients)) {
-		claims, err = ttl.ReadClaims(s.leaseStore(ctx), ids)
+		lists, err = ttl.ReadWriterLists(s.leaseStore(ctx), ids)
 	} else {
-		who = s.claimantOf(ctx)
-		claims, err = who.Join(s.leaseStore(ctx), ids)
+		who = s.writerOf(ctx)
+		lists, err = who.Join(s.leaseStore(ctx), ids)
 	}
-	return who, claims, err
+	return who, lists, err
 }
 
-// claimantOf returns the caller, with the rights that it has now.
-func (s *service) claimantOf(ctx context.Context) ttl.Claimant {
+// writerOf returns the caller, with the rights that it has now.
+func (s *service) writerOf(ctx context.Context) ttl.Writer {
 	user := callerOf(ctx).Name()
-	return ttl.NewClaimant(user, s.opts.Auth.Writable(user))
+	return ttl.NewWriter(user, s.opts.Auth.Writable(user))
 }
 
-// allowedTo returns the keys that a claimant may write, or none if its rights have changed since it joined.
-func (s *service) allowedTo(ctx context.Context, who ttl.Claimant) keys.Set {
+// allowedTo returns the keys that a writer may write, or none if its rights have changed since it joined.
+func (s *service) allowedTo(ctx context.Context, who ttl.Writer) keys.Set {
 	if s.opts.Auth.Open() {
 		return nil
 	}
@@ -141,16 +141,16 @@ func (s *service) allowedTo(ctx context.Context, who ttl.Claimant) keys.Set {
 	}
 }
 
-func outwaitTurn(store ttl.Store, ids []int64) error {
-	turn, err := ttl.CurrentTurn(store, ids...)
-	if turn.Began == 0 {
+func outwaitAttachLock(store ttl.Store, ids []int64) error {
+	lock, err := ttl.CurrentAttachLock(store, ids...)
+	if lock.Began == 0 {
 		return err
 	}
-	for began := time.Now(); time.Since(began) < longestTurn; {
-		time.Sleep(turnPoll + time.Since(began)/4)
-		if current, err := ttl.CurrentTurn(store, turn.Lease); err != nil || current.Began != turn.Began {
+	for began := time.Now(); time.Since(began) < longestAttachLock; {
+		time.Sleep(attachLockPoll + time.Since(began)/4)
+		if current, err := ttl.CurrentAttachLock(store, lock.Lease); err != nil || current.Began != lock.Began {
 			return err
 		}
 	}
-	return turn.End(store)
+	return lock.End(store)
 }

@@ -78,7 +78,7 @@ func TestAPutEndsTheTurnOfACallThatHasDied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newQueueTest(t)
 		values, _, bob := q.asBob(nil)
-		if turn, err := ttl.TakeTurn(q.leaseStore(t.Context()), 1); turn.Began == 0 {
+		if turn, err := ttl.LockAttaching(q.leaseStore(t.Context()), 1); turn.Began == 0 {
 			t.Fatal("no turn was taken:", err)
 		}
 		if _, err := values.Put(bob, &pb.PutRequest{Key: []byte("bob/a"), Lease: 1}); err != nil {

@@ -105,7 +105,7 @@ func TestNoPassOutlastsTheAttachingOfAForbiddenKey(t *testing.T) {
 		withPassTest(t, func(p *passTest) {
 			p.must(p.putAsBob("eu/bob"))
 			p.must(p.putAsRoot(forbidden))
-			who := p.values.claimantOf(p.bob)
+			who := p.values.writerOf(p.bob)
 			expectNone := func(when string) {
 				if has, err := who.HasPass(p.leaseStore(p.t.Context()), 1); has || err != nil {
 					p.t.Errorf("%s, Bob has a pass (%v)", when, err)
@@ -140,7 +140,7 @@ func TestAPassIsOnlyForTheRightsThatEarnedIt(t *testing.T) {
 	})
 }
 
-// A recovery can lose the deletion of a claim, and keep the key that it was for.
+// A recovery can lose the deletion of a writer list, and keep the key that it was for.
 func TestARefusalDeletesAPassThatIsWrong(t *testing.T) {
 	withPassTest(t, func(p *passTest) {
 		p.must(p.putAsBob("eu/bob"))

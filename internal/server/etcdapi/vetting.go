@@ -45,7 +45,7 @@ type vettings struct {
 
 type vetKey struct {
 	lease int64
-	who   ttl.Claimant
+	who   ttl.Writer
 }
 
 // A vetting is one check.
@@ -93,7 +93,7 @@ func (s *leaseService) vetRenewal(ctx context.Context, id int64) error {
 	}
 	user := callerOf(ctx).Name()
 	allowed := s.opts.Auth.Writable(user)
-	check := leaseCheck{s, context.WithoutCancel(ctx), vetKey{id, ttl.NewClaimant(user, allowed)}, allowed, doubtful}
+	check := leaseCheck{s, context.WithoutCancel(ctx), vetKey{id, ttl.NewWriter(user, allowed)}, allowed, doubtful}
 	v, mine, deadline := s.vettings.join(check)
 	if !mine { // it began before this renewal, so only the next can give the verdict
 		if !check.await(v, deadline) {
@@ -166,7 +166,7 @@ func (all *vettings) join(check leaseCheck) (v *vetting, started bool, deadline 
 
 // noteRenewal tells the next checks of a lease its TTL. It forgets one that has ended, so that made-up IDs take no memory.
 func (s *leaseService) noteRenewal(ctx context.Context, l ttl.Lease) {
-	key := vetKey{l.ID, s.claimantOf(ctx)}
+	key := vetKey{l.ID, s.writerOf(ctx)}
 	s.vettings.mu.Lock()
 	defer s.vettings.mu.Unlock()
 	if v := s.vettings.latest[key]; v != nil && l.TTL != 0 {
@@ -200,7 +200,7 @@ func (c leaseCheck) updatePass(checked ttl.Confined, verdict error) {
 	switch {
 	case auth.IsRefusal(verdict):
 		_ = c.who.DropPass(reads, writes, c.lease)
-	case verdict == nil && c.who == c.claimantOf(c.ctx): // or else the check may have gone by other rights
+	case verdict == nil && c.who == c.writerOf(c.ctx): // or else the check may have gone by other rights
 		_ = c.who.StorePass(reads, writes, c.lease, checked)
 	}
 }
@@ -224,7 +224,7 @@ func (c leaseCheck) run(scanned kv.Revision) (ttl.Confined, error) {
 
 // The leases of a scanKey share scans. They all need the same groups, so none delays another.
 type scanKey struct {
-	who   ttl.Claimant
+	who   ttl.Writer
 	spans string
 }
 

@@ -22,44 +22,44 @@ import (
 // The topics of a rulesCall: for auth.Guard.Confirm, and for CopyAfter.
 const aboutAuth, aboutRules byte = 100, 101
 
-// guarded is the node as package auth sees it.
-type guarded struct {
+// authNode is the node as package auth sees it.
+type authNode struct {
 	clientLoop
 	member *localMember
 }
 
 // Txn is exempt from every limit, as the cluster's own records are, so an overload does not end the node's lease on the rules.
-func (g guarded) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+func (g authNode) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
 	result, err := g.txnAhead(ctx, t)
 	result.Revision += clock.Revisions(g.member.ReadLag) // or that knob would leave writes no time
 	return result, err
 }
 
-func (guarded) Now() clock.Instant { return monotonic.Now() }
+func (authNode) Now() clock.Instant { return monotonic.Now() }
 
-func (g guarded) Present(ctx context.Context) kv.Revision {
+func (g authNode) Present(ctx context.Context) kv.Revision {
 	reading, _ := loop.Read(ctx, g.Loop, (*host.Host).Reading)
 	return reading
 }
 
-func (g guarded) MemberKey() string { return registry.MemberKey(g.Self()) }
+func (g authNode) MemberKey() string { return registry.MemberKey(g.Self()) }
 
-func (g guarded) CurrentMembership(ctx context.Context) (*membership.View, error) {
+func (g authNode) CurrentMembership(ctx context.Context) (*membership.View, error) {
 	return registry.Registry{Node: g.Loop}.Refresh(ctx)
 }
 
-func (g guarded) Save(data []byte) error {
+func (g authNode) Save(data []byte) error {
 	if g.member.credentials == nil {
 		_, _, _ = g.member.dir.Secret() // while the disk has room; the admin port tries again, and reports a failure
 	}
 	return g.member.dir.SaveAuth(data)
 }
 
-func (g guarded) AskVoters(ctx context.Context, question liveness.RulesQuestion) (liveness.RulesAnswer, error) {
+func (g authNode) AskVoters(ctx context.Context, question liveness.RulesQuestion) (liveness.RulesAnswer, error) {
 	return loop.Ask(ctx, g.Loop, func(h *host.Host, done func(liveness.RulesAnswer, error)) { h.AskVoters(question, done) })
 }
 
-func (g guarded) Confirm(ctx context.Context, m membership.Member, fence kv.Revision) (word wire.RulesWord, err error) {
+func (g authNode) Confirm(ctx context.Context, m membership.Member, fence kv.Revision) (word wire.RulesWord, err error) {
 	call := rulesCall{Cluster: g.member.clusterID(), To: m.ID, Fence: fence}
 	answer, err := g.member.caller(aboutAuth)(ctx, m.Peer, codec.Marshal(&call))
 	if err != nil {
@@ -69,7 +69,7 @@ func (g guarded) Confirm(ctx context.Context, m membership.Member, fence kv.Revi
 	return word, err
 }
 
-func (g guarded) CopyAfter(ctx context.Context, m membership.Member, changes uint64) ([]byte, error) {
+func (g authNode) CopyAfter(ctx context.Context, m membership.Member, changes uint64) ([]byte, error) {
 	return g.member.caller(aboutRules)(ctx, m.Peer, codec.Marshal(&rulesCall{Cluster: g.member.clusterID(), To: m.ID, Changes: changes}))
 }
 

@@ -117,12 +117,12 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 	if l == nil || !l.entrance.identified.Load() {
 		return answer, errStarting
 	}
-	nodes, err := l.entrance.claim(ctx, request)
+	nodes, err := l.entrance.bid(ctx, request)
 	if err != nil {
 		return answer, err
 	}
 	l.entrance.expected = expectedSites(request.Sites, nodes)
-	close(l.entrance.mayFound) // only one claim ever succeeds
+	close(l.entrance.mayFound) // only one bid ever succeeds
 
 	// From here on the cluster exists, so its sites are recorded even if the caller has gone.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
@@ -175,9 +175,9 @@ func expectedSites(listed []plan.Site, nodes []membership.Member) (expected []pl
 	return expected
 }
 
-// claim makes sure that there is no cluster, and that no other node is about to found one. It returns the
+// bid makes sure that there is no cluster, and that no other node is about to found one. It returns the
 // nodes that are to join it, and this one.
-func (e *entrance) claim(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
+func (e *entrance) bid(ctx context.Context, request admin.InitRequest) ([]membership.Member, error) {
 	if err := e.checkEmpty(); err != nil {
 		return nil, err
 	}
@@ -192,7 +192,7 @@ func (e *entrance) claim(ctx context.Context, request admin.InitRequest) ([]memb
 		}
 		overrides.Replace = append(overrides.Replace, id)
 	}
-	empty, err := e.newcomer.Claim(ctx, e.caller(aboutFounding), e.applicant, overrides)
+	empty, err := e.newcomer.Bid(ctx, e.caller(aboutFounding), e.applicant, overrides)
 	if err != nil {
 		return nil, err
 	}

@@ -95,8 +95,8 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer p.dir.Close()
-	ctx, unguard := p.guardDir(ctx)
-	defer func() { err = cmp.Or(unguard(), err) }()
+	ctx, unwatch := p.watchDir(ctx)
+	defer func() { err = cmp.Or(unwatch(), err) }()
 	if err := p.identify(); err != nil {
 		return err
 	}
@@ -131,9 +131,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	}
 }
 
-// guardDir stops the node, whatever it is doing or waiting for, once its data directory is no longer at its path. It
-// does so by ending the context that it returns. unguard returns the reason, which is the cause of any other failure.
-func (p *process) guardDir(ctx context.Context) (_ context.Context, unguard func() error) {
+// watchDir stops the node, whatever it is doing or waiting for, once its data directory is no longer at its path. It
+// does so by ending the context that it returns. unwatch returns the reason, which is the cause of any other failure.
+func (p *process) watchDir(ctx context.Context) (_ context.Context, unwatch func() error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	found := make(chan error, 1)
 	go func() {

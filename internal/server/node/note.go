@@ -106,7 +106,7 @@ func (n *noteKeeper) noteShared(last, saved *membership.View) {
 	}
 }
 
-// noteRival records the cluster that has the better claim to this node, or that none has. The next start may be on a disk
+// noteRival records the cluster that has the better right to this node, or that none has. The next start may be on a disk
 // of that cluster, and otherwise asks it before serving.
 func (n *noteKeeper) noteRival(cluster uint64, peers []string) {
 	n.mu.Lock()

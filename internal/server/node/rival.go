@@ -163,7 +163,7 @@ func (r *rivals) yieldTo(cluster uint64, theirs *membership.View, adminAddress s
 	}
 }
 
-// outranks reports whether another cluster, which runs in some sites, has the better claim to a node.
+// outranks reports whether another cluster, which runs in some sites, has the better right to a node.
 func outranks(theirs, ours *membership.View, self membership.Member, calling []plan.Site) bool {
 	m, listed := registry.Named(theirs, self.Name)
 	sites := theirs.Sites()

@@ -27,7 +27,7 @@ type services struct {
 
 // start must return before the loop is stored in localMember.
 func (s *services) start(running clientLoop) {
-	s.guard = auth.NewGuard(guarded{running, s.localMember}, s.dir.Auth(), s.Logger)
+	s.guard = auth.NewGuard(authNode{running, s.localMember}, s.dir.Auth(), s.Logger)
 	s.adminGuard.Store(s.guard)
 	s.gets = s.newGets(running)
 	s.leases = lessor.New(leasing{running, s})

@@ -39,7 +39,7 @@ func (e *entrance) adoptFloor(ctx context.Context, known *membership.View) error
 	return e.floor().raise(max(floor, version.Oldest, known.Version.Target()))
 }
 
-// raise makes a floor durable, and only then lets the transport, and so the member's record, claim it.
+// raise makes a floor durable, and only then lets the transport, and so the member's record, announce it.
 func (f versionFloor) raise(floor version.Version) error {
 	if floor > version.Latest {
 		return errOutdated(floor)

@@ -11,29 +11,29 @@ import (
 // maxBands is about as many as a screen can tell apart.
 const maxBands = 160
 
-// A claim is a group, and the site of the node that says it leads it.
-type claim struct {
+// A leadership is a group, and the site of the node that says it leads it.
+type leadership struct {
 	Group
 	leader plan.Site
 }
 
-func (c claim) stripe() Stripe {
+func (c leadership) stripe() Stripe {
 	if c.leader == "" {
 		return Stripe{Start: spell(c.Span.Start)}
 	}
 	return Stripe{Start: spell(c.Span.Start), Protocol: c.Protocol.String(), Leader: c.leader}
 }
 
-func settle(claims []claim) []claim {
-	return plan.Latest(claims, func(c claim) (keys.Span, plan.Epoch) { return c.Span, c.Epoch })
+func settle(leaderships []leadership) []leadership {
+	return plan.Latest(leaderships, func(c leadership) (keys.Span, plan.Epoch) { return c.Span, c.Epoch })
 }
 
-// cover returns claims for the whole key space, from two lists without overlaps. A group that is changing
-// hands may be claimed by nobody, so the gaps are filled from the frame before, and only then left blank.
-func cover(now, before []claim) []claim {
+// cover returns leaderships for the whole key space, from two lists without overlaps. A group that is changing
+// hands may be reported by nobody, so the gaps are filled from the frame before, and only then left blank.
+func cover(now, before []leadership) []leadership {
 	all := slices.Clone(now)
 	for _, gap := range gaps(now) {
-		i, _ := slices.BinarySearchFunc(before, gap.Start, func(c claim, key string) int {
+		i, _ := slices.BinarySearchFunc(before, gap.Start, func(c leadership, key string) int {
 			return cmp.Compare(c.Span.End, key+"\x00")
 		})
 		for ; i < len(before) && before[i].Span.Start < gap.End; i++ {
@@ -44,12 +44,12 @@ func cover(now, before []claim) []claim {
 	}
 	all = settle(all)
 	for _, gap := range gaps(all) {
-		all = append(all, claim{Group: Group{Span: gap}})
+		all = append(all, leadership{Group: Group{Span: gap}})
 	}
 	return settle(all)
 }
 
-func gaps(settled []claim) []keys.Span {
+func gaps(settled []leadership) []keys.Span {
 	var found []keys.Span
 	at := keys.Users.Start
 	for _, c := range settled {
@@ -64,21 +64,21 @@ func gaps(settled []claim) []keys.Span {
 	return found
 }
 
-// bandsOf divides claims, which cover the key space, evenly among at most maxBands.
-func bandsOf(claims []claim) []Band {
+// bandsOf divides leaderships, which cover the key space, evenly among at most maxBands.
+func bandsOf(leaderships []leadership) []Band {
 	var bands []Band
-	for neighbours := range slices.Chunk(claims, (len(claims)+maxBands-1)/maxBands) {
+	for neighbours := range slices.Chunk(leaderships, (len(leaderships)+maxBands-1)/maxBands) {
 		bands = append(bands, bandOf(neighbours))
 	}
 	return bands
 }
 
-func bandOf(claims []claim) Band {
-	busiest := slices.MaxFunc(claims, func(a, b claim) int { return cmp.Compare(a.Latencies.Rate, b.Latencies.Rate) })
+func bandOf(leaderships []leadership) Band {
+	busiest := slices.MaxFunc(leaderships, func(a, b leadership) int { return cmp.Compare(a.Latencies.Rate, b.Latencies.Rate) })
 	b := Band{Busiest: spell(busiest.Span.Start)}
 	weights := map[Stripe]float64{}
-	start := spell(claims[0].Span.Start)
-	for _, c := range claims {
+	start := spell(leaderships[0].Span.Start)
+	for _, c := range leaderships {
 		stripe := c.stripe()
 		stripe.Start = start
 		weights[stripe] += 1 + c.Latencies.Rate

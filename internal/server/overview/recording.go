@@ -23,10 +23,10 @@ const (
 
 // A recording turns the nodes' reports into frames. It does no I/O, and reads no clock.
 type recording struct {
-	sources  map[plan.NodeID]*source
-	switches switchLog
-	claims   []claim // as used in the last frame
-	interval time.Duration
+	sources     map[plan.NodeID]*source
+	switches    switchLog
+	leaderships []leadership // as used in the last frame
+	interval    time.Duration
 	// latest is replaced, never modified, as is everything that it points to.
 	// Each of its frames has stripes, which it shares with the one before if they are equal.
 	latest View
@@ -66,7 +66,7 @@ func (r *recording) advance(now time.Time, members []membership.Member) {
 	view := r.latest
 	view.Sites, view.Protocols, view.Waiting = nil, map[string]int{}, 0
 	var all, local flow
-	var claims []claim
+	var leaderships []leadership
 	for i, m := range members {
 		if i == 0 || m.Site != members[i-1].Site {
 			view.Sites = append(view.Sites, Site{Name: m.Site, Leads: map[string]int{}, RTT: map[plan.Site]float64{}})
@@ -81,21 +81,21 @@ func (r *recording) advance(now time.Time, members []membership.Member) {
 			site.include(s.NodeReport)
 			view.Waiting += s.Waiting
 			for _, g := range s.Groups {
-				claims = append(claims, claim{g, m.Site})
+				leaderships = append(leaderships, leadership{g, m.Site})
 			}
 		}
 	}
-	claims = settle(claims)
-	covering := cover(claims, r.claims)
+	leaderships = settle(leaderships)
+	covering := cover(leaderships, r.leaderships)
 	countLeaders(&view, covering)
 	view.Bands = bandsOf(covering)
 	view.Shifts = shiftsOf(r.switches.trim(), now.Add(-r.interval))
 	view.Frames = extend(view.Frames, Frame{
 		Time: now.UnixMilli(), Latencies: all.latencies(), Switches: r.switches.news, Stripes: stripesOf(view.Bands),
 	})
-	seconds := 1 + max(len(members)/nodesPerSecond, len(claims)/groupsPerSecond)
+	seconds := 1 + max(len(members)/nodesPerSecond, len(leaderships)/groupsPerSecond)
 	r.interval, view.Interval = time.Duration(seconds)*time.Second, float64(seconds)
-	r.claims, r.switches.news, r.latest = claims, 0, view
+	r.leaderships, r.switches.news, r.latest = leaderships, 0, view
 }
 
 func (s *Site) include(g *NodeReport) {
@@ -110,8 +110,8 @@ func (s *Site) include(g *NodeReport) {
 	}
 }
 
-func countLeaders(view *View, claims []claim) {
-	for _, c := range claims {
+func countLeaders(view *View, leaderships []leadership) {
+	for _, c := range leaderships {
 		if i := slices.IndexFunc(view.Sites, func(s Site) bool { return s.Name == c.leader }); i >= 0 {
 			view.Sites[i].Leads[c.Protocol.String()]++
 			view.Protocols[c.Protocol.String()]++

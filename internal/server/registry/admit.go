@@ -20,14 +20,14 @@ const maxField = 255
 // Clip returns as much of the end of a mount point as a member's record holds.
 func Clip(mount string) string { return mount[max(0, len(mount)-maxField):] }
 
-// A claim is the record of a name: its newest member, and the request that made it so.
-type claim struct {
+// A nameRecord is the record of a name: its newest member, and the request that made it so.
+type nameRecord struct {
 	ID    plan.NodeID
 	Token uint64
 }
 
 // Code implements codec.Value.
-func (n *claim) Code(c *codec.Coder) {
+func (n *nameRecord) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &n.ID)
 	codec.Uint(c, 2, &n.Token)
 }
@@ -67,7 +67,7 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 		return 0, err
 	}
 	for slots := new(slotPicker); ; {
-		var held claim
+		var held nameRecord
 		heldAt, err := g.get(ctx, namePrefix+m.Name, &held)
 		if err != nil {
 			return 0, err
@@ -77,7 +77,7 @@ func (r Reception) admit(ctx context.Context, q question) (plan.NodeID, error) {
 		}
 		m.ID, m.Standing = newID(len(g.Node.Membership().Members)), membership.Active
 		conditions := []kv.Compare{modifiedAt(namePrefix+m.Name, heldAt), modifiedAt(memberKey(m.ID), 0)}
-		writes := []kv.Op{put(namePrefix+m.Name, &claim{m.ID, q.Token})}
+		writes := []kv.Op{put(namePrefix+m.Name, &nameRecord{m.ID, q.Token})}
 		if heldAt != 0 {
 			var old membership.Member
 			oldAt, err := g.get(ctx, memberKey(held.ID), &old)

@@ -86,10 +86,10 @@ func TestAFarNodesPolicyIsSetWhileThoseWithinItChange(t *testing.T) {
 func TestTheTurnOfANodeThatHasDiedIsTakenOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, g := found(t, policy.Policy{})
-		if err := (&turn{Registry: g}).take(t.Context()); err != nil {
+		if err := (&updateLock{Registry: g}).take(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		for i, limit := range []time.Duration{longestTurn + time.Second, 0} {
+		for i, limit := range []time.Duration{longestUpdateLock + time.Second, 0} {
 			began := time.Now()
 			if _, err := g.EditPolicy(t.Context(), fmt.Sprint(i), confine); err != nil || time.Since(began) > limit {
 				t.Errorf("change %d ended after %v, with %v", i, time.Since(began), err)

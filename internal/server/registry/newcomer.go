@@ -240,9 +240,9 @@ func (o Overrides) checkNoted(name string, cluster uint64) error {
 		"add --replace %016[2]x", name, cluster)
 }
 
-// Claim returns no error if this node may found a cluster, and then no other that it has asked may. It
+// Bid returns no error if this node may found a cluster, and then no other that it has asked may. It
 // also returns those others. An error other than a Refusal may pass.
-func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Member, overrides Overrides) (Empty, error) {
+func (n *Newcomer) Bid(ctx context.Context, call Caller, self membership.Member, overrides Overrides) (Empty, error) {
 	n.mu.Lock()
 	already := n.founding
 	n.founding = true
@@ -263,7 +263,7 @@ func (n *Newcomer) Claim(ctx context.Context, call Caller, self membership.Membe
 	return empty, err
 }
 
-// Abandon gives up a claim, without having founded a cluster.
+// Abandon gives up a bid, without having founded a cluster.
 func (n *Newcomer) Abandon() {
 	n.mu.Lock()
 	defer n.mu.Unlock()

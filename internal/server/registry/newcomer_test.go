@@ -34,7 +34,7 @@ func TestFoundersThatDoNotNameEachOtherStillMeet(t *testing.T) {
 			var granted atomic.Int32
 			for _, node := range []string{"x", "y"} {
 				claims.Go(func() {
-					if _, err := nodes[node].Claim(t.Context(), call, member(node), Overrides{}); err == nil {
+					if _, err := nodes[node].Bid(t.Context(), call, member(node), Overrides{}); err == nil {
 						granted.Add(1)
 					}
 				})
@@ -67,12 +67,12 @@ func TestAFounderAsksTheNodesThatAreApplying(t *testing.T) {
 	}
 	nodes["x"].Learn("hub:1")
 	nodes["y"].Learn("hub:1")
-	if _, err := nodes["x"].Claim(t.Context(), call, member("x"), Overrides{}); err != nil {
+	if _, err := nodes["x"].Bid(t.Context(), call, member("x"), Overrides{}); err != nil {
 		t.Fatal(err)
 	}
 	nodes["hub"] = NewNewcomer()
 	nodes["hub"].Overhear(codec.Marshal(&question{Token: 1, Member: member("x")}))
-	if _, err := nodes["y"].Claim(t.Context(), call, member("y"), Overrides{}); err == nil {
+	if _, err := nodes["y"].Bid(t.Context(), call, member("y"), Overrides{}); err == nil {
 		t.Fatal("both may found a cluster")
 	}
 }

@@ -46,7 +46,7 @@ func restoration(known, recorded *membership.View) []kv.Op {
 			writes = append(writes, putSlot(m.Slot))
 		}
 		if !listed && holder(merged, m.Name) == m {
-			writes = append(writes, put(namePrefix+m.Name, &claim{ID: m.ID}))
+			writes = append(writes, put(namePrefix+m.Name, &nameRecord{ID: m.ID}))
 		}
 	}
 	if known.Revision <= recorded.Revision {

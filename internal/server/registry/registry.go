@@ -121,7 +121,7 @@ func (g Registry) Confirm(ctx context.Context) (*membership.View, kv.Revision, e
 // seed records a founder's first view, unless it did so before a crash.
 func (g Registry) seed(ctx context.Context, r *membership.View) error {
 	founder := r.Members[0]
-	writes := []kv.Op{putMember(founder), put(namePrefix+founder.Name, &claim{ID: founder.ID}), put(versionKey, &r.Version)}
+	writes := []kv.Op{putMember(founder), put(namePrefix+founder.Name, &nameRecord{ID: founder.ID}), put(versionKey, &r.Version)}
 	for _, p := range r.Policies {
 		writes = append(writes, put(policyPrefix+p.Prefix, &p))
 	}
@@ -183,11 +183,11 @@ func (g Registry) update(
 func (g Registry) updateIf(
 	ctx context.Context, current func(*membership.View) []kv.Compare, change func(*membership.View) ([]kv.Op, error),
 ) (*membership.View, error) {
-	turn := turn{Registry: g}
-	defer turn.end(ctx)
+	lock := updateLock{Registry: g}
+	defer lock.end(ctx)
 	for overtaken := 0; ; overtaken++ {
 		if overtaken >= mostOvertaken {
-			if err := turn.take(ctx); err != nil {
+			if err := lock.take(ctx); err != nil {
 				return nil, err
 			}
 		}
@@ -199,7 +199,7 @@ func (g Registry) updateIf(
 		if err != nil || len(writes) == 0 {
 			return r, err
 		}
-		done, err := g.commit(ctx, append(current(r), turn.noOther()), writes)
+		done, err := g.commit(ctx, append(current(r), lock.noOther()), writes)
 		if err != nil {
 			return nil, err
 		}

@@ -20,7 +20,7 @@ type Note struct {
 	Data    string   `json:"data"` // the data directory's absolute path
 	Cluster uint64   `json:"cluster,string"`
 	Left    []uint64 `json:"left,omitempty"` // as in its membership.Origin
-	// Rival is a cluster that has shown a better claim to the node. Its disk may be put back. RivalPeers are its addresses.
+	// Rival is a cluster that has shown a better right to the node. Its disk may be put back. RivalPeers are its addresses.
 	Rival      uint64   `json:"rival,string,omitempty"`
 	RivalPeers []string `json:"rival_peers,omitempty"`
 	// Shared is the revision of a membership with other members, which the directory has saved. One that is alone in an

@@ -44,11 +44,11 @@ func stampToken(fd int) ([]byte, error) {
 	case unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) != nil:
 		return nil, errors.New("another process has it")
 	}
-	// The page is claimed now, so that no later store finds the file system full.
-	return fmt.Appendf(boot, "%d\n", info.Ino), claimPage(fd, info.Size)
+	// The page is allocated now, so that no later store finds the file system full.
+	return fmt.Appendf(boot, "%d\n", info.Ino), allocatePage(fd, info.Size)
 }
 
-func claimPage(fd int, size int64) (err error) {
+func allocatePage(fd int, size int64) (err error) {
 	if size == 0 {
 		_, err = unix.Pwrite(fd, []byte{0}, 0)
 	}

@@ -395,14 +395,14 @@ var bugs = []bug{
 		"len(t.held) > 0 && a.screened",
 	},
 	{
-		"ttl-ignores-turns", "protocol/ttl/turn.go",
-		"absent(turnRow(id))",
-		"absent(turnRow(-id))",
+		"ttl-ignores-turns", "protocol/ttl/attachlock.go",
+		"absent(attachLockRow(id))",
+		"absent(attachLockRow(-id))",
 	},
 	{
-		"ttl-ignores-claims", "protocol/ttl/claim.go",
-		"remove(claimOf(put.Lease))",
-		"remove(claimOf(-put.Lease))",
+		"ttl-ignores-claims", "protocol/ttl/writerlist.go",
+		"remove(writerListOf(put.Lease))",
+		"remove(writerListOf(-put.Lease))",
 	},
 	{
 		"ttl-revokes-unvetted", "protocol/ttl/end.go",
@@ -470,8 +470,8 @@ var bugs = []bug{
 	},
 	{
 		"auth-lease-from-disk", "server/auth/guard.go",
-		"&lease{index: x}",
-		"&lease{index: x, until: node.Now().Add(x.term()), wallUntil: clock.Time(clock.MaxReading)}",
+		"&rulesLease{index: x}",
+		"&rulesLease{index: x, until: node.Now().Add(x.term()), wallUntil: clock.Time(clock.MaxReading)}",
 	},
 	{
 		"auth-removed-not-awaited", "server/auth/settle.go",
