@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-kv/shapeshift/lab/bench/unary"
-	"github.com/shapeshift-kv/shapeshift/lab/internal/process"
+	"github.com/shapeshift-kv/shapeshift/lab/internal/lone"
 )
 
 // patience bounds a server's start, and each load beyond its duration.
@@ -54,8 +54,8 @@ type client struct {
 	close func()
 }
 
-func dialLean(ctx context.Context, s *server) (client, error) {
-	conn, err := unary.DialTLS(ctx, s.address, s.tls)
+func dialLean(ctx context.Context, s *lone.Server) (client, error) {
+	conn, err := unary.DialTLS(ctx, s.Client, s.TLS)
 	options := func(ctx context.Context) (o unary.Options) {
 		o.Deadline, _ = ctx.Deadline()
 		return o
@@ -73,8 +73,8 @@ func dialLean(ctx context.Context, s *server) (client, error) {
 	}, err
 }
 
-func dialEtcd(_ context.Context, s *server) (client, error) {
-	c, err := clientv3.New(clientv3.Config{Endpoints: []string{s.address}, TLS: s.tls, Logger: zap.NewNop()})
+func dialEtcd(_ context.Context, s *lone.Server) (client, error) {
+	c, err := clientv3.New(clientv3.Config{Endpoints: []string{s.Client}, TLS: s.TLS, Logger: zap.NewNop()})
 	return client{
 		get: func(ctx context.Context, key []byte) (*pb.RangeResponse, error) {
 			r, err := c.Get(ctx, string(key))
@@ -91,13 +91,13 @@ func dialEtcd(_ context.Context, s *server) (client, error) {
 // A load is some connections to a server.
 type load struct {
 	*table
-	server  *server
+	server  *lone.Server
 	clients []client
 }
 
 // connect returns once the server has answered on every connection.
-func connect(s *server, kind string, t *table) (*load, error) {
-	dial, known := map[string]func(context.Context, *server) (client, error){"lean": dialLean, "etcd": dialEtcd}[kind]
+func connect(s *lone.Server, kind string, t *table) (*load, error) {
+	dial, known := map[string]func(context.Context, *lone.Server) (client, error){"lean": dialLean, "etcd": dialEtcd}[kind]
 	if !known {
 		return nil, fmt.Errorf("--clients: %q is neither lean nor etcd", kind)
 	}
@@ -120,7 +120,7 @@ func connect(s *server, kind string, t *table) (*load, error) {
 		case <-s.Exited():
 		}
 		l.close()
-		return nil, fmt.Errorf("%w\n%s", err, process.Tail(s.log, 10))
+		return nil, fmt.Errorf("%w\n%s", err, s.LastWords())
 	}
 	return l, nil
 }
@@ -233,13 +233,13 @@ func (l *load) saturate(do operation, settle time.Duration) (r result, err error
 		return served, refused
 	}
 	time.Sleep(settle)
-	cpuBefore, errBefore := l.server.cpu()
+	cpuBefore, errBefore := l.server.CPU()
 	began := time.Now()
 	before, _ := count()
 	time.Sleep(*duration)
 	after, refused := count()
 	took := time.Since(began)
-	cpuAfter, errAfter := l.server.cpu()
+	cpuAfter, errAfter := l.server.CPU()
 	over.Store(true)
 	served := float64(after - before)
 	r = result{perSecond: int64(served / took.Seconds()), refused: refused, micros: float64((cpuAfter - cpuBefore).Microseconds()) / served}

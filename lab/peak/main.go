@@ -13,16 +13,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"runtime"
-	"runtime/debug"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	flag "github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
+
+	"github.com/shapeshift-kv/shapeshift/lab/internal/lone"
 )
 
 var (
@@ -46,31 +42,16 @@ func main() {
 }
 
 func run(binaries []string) error {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
-	}
-	var cores []string
-	for i := 0; len(cores) < allowed.Count(); i++ {
-		if allowed.IsSet(i) {
-			cores = append(cores, strconv.Itoa(i))
-		}
-	}
-	most := slices.Max(*coreCounts)
 	switch {
 	case len(binaries) == 0:
 		return errors.New("name some builds of shapeshift or etcdlab")
-	case slices.Min(*coreCounts) < 1 || most >= len(cores):
-		return fmt.Errorf("--cores must leave the client some of the %d", len(cores))
-	case min(*keyCount, *valueBytes, *connections, *callers, int(*duration)) < 1:
+	case min(slices.Min(*coreCounts), *keyCount, *valueBytes, *connections, *callers, int(*duration)) < 1:
 		return errors.New("every count, size and duration must be positive")
 	}
-	if err := exec.Command("taskset", "-acp", strings.Join(cores[most:], ","), strconv.Itoa(os.Getpid())).Run(); err != nil {
-		return fmt.Errorf("taskset: %w", err)
+	cores, err := lone.Reserve(slices.Max(*coreCounts))
+	if err != nil {
+		return err
 	}
-	runtime.GOMAXPROCS(len(cores) - most)
-	// The client's live heap is small, so it would spend its time collecting, and be what is measured.
-	debug.SetGCPercent(1000)
 	fmt.Printf(row, "SERVER", "CORES", "CLIENT", "PUTS/S", "µS", "GETS/S", "µS", "REFUSED")
 	for _, n := range *coreCounts {
 		for _, binary := range binaries {
@@ -86,11 +67,14 @@ const row = "%-14v %5v %-6v %7v %5v %8v %5v %7v\n"
 
 // measure prints a row for each kind of client. The microseconds are of the server's CPU, for each request.
 func measure(binary string, cores []string) error {
-	s, err := startServer(binary, cores)
+	s, err := lone.New(binary, cores, *secure)
 	if err != nil {
 		return err
 	}
-	defer s.close()
+	defer s.Close()
+	if err := s.Start(); err != nil {
+		return err
+	}
 	data := newTable()
 	for i, kind := range *clientKinds {
 		l, err := connect(s, kind, data)
