@@ -2,7 +2,9 @@ package serve
 
 import (
 	"slices"
+	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -15,20 +17,26 @@ import (
 // count of that range, or of its end, is the old one corrected for the keys passed and the keys written.
 // It is exact. A count that is forgotten costs only time.
 const (
-	maxCounts       = 4
+	maxCounts       = 12   // of those that are known, and as many of those that are being made
 	maxWritesPassed = 1024 // for each count
 	cheapCount      = 1000 // so many keys are counted again
+	// abandonedAfter is when a count that is still being made gives up its place. Its read may have been withdrawn.
+	abandonedAfter = 10 * time.Second
 )
 
 // A count is how many keys a span had at a revision.
 type count struct {
 	span    keys.Span
 	at      kv.Revision
+	begun   clock.Instant
 	keys    int64       // zero while they are being counted
 	written []keys.Span // every key of the span that may have a later version is among these
 }
 
-// counts is the oldest first.
+func (c *count) known() bool { return c.keys > 0 }
+
+// counts is the oldest first. Those that are being made never displace a known one, nor each other until they are abandoned.
+// Otherwise many reads at once would leave none to be learned.
 type counts []*count
 
 // note follows each entry that is applied. A transaction's writes are noted with its locks, and no
@@ -47,7 +55,7 @@ func (cs *counts) note(e *replica.Entry) {
 // nearest returns the count, between two revisions, from which that of a span is quickest to make, or nil.
 func (cs counts) nearest(span keys.Span, from, to kv.Revision) (nearest *count) {
 	for _, c := range cs {
-		usable := c.keys > 0 && from <= c.at && c.at <= to && c.span.End == span.End && c.span.Start <= span.Start
+		usable := c.known() && from <= c.at && c.at <= to && c.span.End == span.End && c.span.Start <= span.Start
 		if usable && (nearest == nil || c.span.Start >= nearest.span.Start) {
 			nearest = c
 		}
@@ -79,18 +87,35 @@ type counting struct {
 
 // read returns the work for a read that counts keys in one of its operations, none of which is locked. Its reply must
 // be passed to learn.
-func (cs *counts) read(txn *kv.Txn, op int, at kv.Revision, state *group.State, recent *recent) (Work, counting) {
+func (cs *counts) read(txn *kv.Txn, op int, at kv.Revision, now clock.Instant, state *group.State, recent *recent) (Work, counting) {
 	span := txn.Then[op].Span
-	written, known := recent.since(span, at)
-	if !known {
-		return read(txn, at), counting{}
+	c := counting{op: op, old: cs.nearest(span, state.GCThreshold, at)}
+	if cs.makeRoom(now) {
+		if written, known := recent.since(span, at); known {
+			c.fresh = &count{span: span, at: at, begun: now, written: written}
+			*cs = append(*cs, c.fresh)
+		}
 	}
-	fresh, old := &count{span: span, at: at, written: written}, cs.nearest(span, state.GCThreshold, at)
-	*cs = append((*cs)[max(len(*cs)+1-maxCounts, 0):], fresh)
-	if old == nil {
-		return read(txn, at), counting{op, fresh, nil}
+	if c.old == nil {
+		return read(txn, at), c
 	}
-	return readCounted(txn, op, *old, at), counting{op, fresh, old}
+	return readCounted(txn, op, *c.old, at), c
+}
+
+// makeRoom reports whether one more count can be made.
+func (cs *counts) makeRoom(now clock.Instant) bool {
+	*cs = slices.DeleteFunc(*cs, func(c *count) bool { return !c.known() && now.Sub(c.begun) > abandonedAfter })
+	return len(*cs)-cs.known() < maxCounts
+}
+
+// known returns how many of the counts are known.
+func (cs counts) known() (n int) {
+	for _, c := range cs {
+		if c.known() {
+			n++
+		}
+	}
+	return n
 }
 
 // learn keeps the count in a reply in place of the older one, if it is large enough to be worth keeping.
@@ -101,7 +126,13 @@ func (cs *counts) learn(c counting, reply *wire.Reply) {
 		cs.drop(c.fresh)
 	default:
 		c.fresh.keys = reply.Answers[c.op].Count
-		cs.drop(c.old)
+		*cs = slices.DeleteFunc(*cs, func(other *count) bool {
+			repeats := other != c.fresh && other.known() && other.span == c.fresh.span
+			return other == c.old || repeats
+		})
+		if cs.known() > maxCounts {
+			cs.drop((*cs)[slices.IndexFunc(*cs, (*count).known)])
+		}
 	}
 }
 
