@@ -22,10 +22,14 @@ import (
 
 const (
 	// Looking at a replica takes about 1.5 µs, nearly all in cache misses. After a poll a source rests for pausePerReplica
-	// for each, which keeps polls to a tenth of the loop, and for at least minPause, which gathers events. A poll takes no
-	// further subscription after maxEffort replicas, and then catchUpEffort for those that are behind, whose pause the others share.
-	minPause, pausePerReplica = 2 * time.Millisecond, 16 * time.Microsecond
-	maxEffort, catchUpEffort  = 2048, 256
+	// for each, which keeps polls to a tenth of the loop. A poll takes no further subscription after maxEffort replicas, and
+	// then catchUpEffort for those that are behind, whose pause the others share.
+	pausePerReplica          = 16 * time.Microsecond
+	maxEffort, catchUpEffort = 2048, 256
+	// A busy source also rests to gather events: for gatherPerItem for each change and subscription that its last poll had
+	// beyond fewItems, up to longestGather. A quiet one has nothing to gather, so its next event does not wait.
+	gatherPerItem, longestGather = 250 * time.Microsecond, 2 * time.Millisecond
+	fewItems                     = 2
 	// sweepEvery is how often a source looks for replicas whose subscriptions are in trouble, though they may be idle.
 	// With thousands of replicas it is less often.
 	sweepEvery, sweepPerReplica = 250 * time.Millisecond, 100 * time.Microsecond
@@ -77,6 +81,7 @@ type Source struct {
 	sorted  []sortedFile
 
 	effort          int  // the replicas that it has looked at since the last poll ended
+	changes         int  // those that it has noted since then
 	deferred        bool // there is reason to poll as soon as the pause is over
 	stirred         bool // some session may have something to send
 	pollAt, sweepAt clock.Instant
@@ -179,6 +184,7 @@ func (s *Source) noteKey(e kv.Event) {
 			}
 		}
 		s.edit(sub, func(b *backlog) { b.note(n, s.nodes) })
+		s.changes++
 		s.wake(sub)
 	})
 }
@@ -256,7 +262,7 @@ func (s *Source) obey(c *sourceSession, order *wire.FeedOrder) {
 		if sub.waiting() {
 			s.wake(sub)
 		}
-		if len(order.Keys) > 0 && s.pollAt.Sub(s.Node.Clock.Now()) <= minPause {
+		if len(order.Keys) > 0 && s.pollAt.Sub(s.Node.Clock.Now()) <= longestGather {
 			s.pollAt = 0 // a client may be creating its watches one at a time
 		}
 	}
@@ -376,11 +382,14 @@ func (s *Source) Due() clock.Instant {
 
 // poll examines the subscriptions that are pending: the current ones, and then a few of those that are behind.
 func (s *Source) poll() {
+	items := s.changes + len(s.current) + len(s.behind)
 	left := s.examineSome(&s.current, maxEffort)
 	left += s.examineSome(&s.behind, catchUpEffort)
 	s.startJobs()
 	s.deferred = left > 0
-	s.pollAt, s.effort = s.Node.Clock.Now().Add(max(minPause, time.Duration(s.effort)*pausePerReplica)), 0
+	gather := min(time.Duration(items-fewItems)*gatherPerItem, longestGather)
+	s.pollAt = s.Node.Clock.Now().Add(max(gather, time.Duration(s.effort)*pausePerReplica))
+	s.effort, s.changes = 0, 0
 }
 
 // examineSome examines a queue in turn, until it has made some effort. It returns how many it has not reached.

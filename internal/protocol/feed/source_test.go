@@ -55,14 +55,14 @@ func newWideWatch() *wideWatch {
 	session := &sourceSession{subs: make(map[uint64]*subscription)}
 	w.source.obey(session, &wire.FeedOrder{Leg: 1, Keys: keys.Set{{Start: key(0), End: key(groups)}}, After: after, Want: present})
 	w.sub = session.subs[1]
-	w.pollFor(minPause)
+	w.pollFor(longestGather)
 	w.looks = 0
 	return w
 }
 
 func (w *wideWatch) pollFor(d time.Duration) {
-	for range d / minPause {
-		w.node.Advance(minPause)
+	for range d / longestGather {
+		w.node.Advance(longestGather)
 		w.source.poll()
 	}
 }
@@ -70,11 +70,11 @@ func (w *wideWatch) pollFor(d time.Duration) {
 func TestAWatchThatWaitsForOneReplicaLooksAtNoOther(t *testing.T) {
 	const polls = 100
 	w := newWideWatch()
-	if w.pollFor(polls * minPause); w.looks > polls || w.sub.resolved != w.slow.closed {
+	if w.pollFor(polls * longestGather); w.looks > polls || w.sub.resolved != w.slow.closed {
 		t.Errorf("%d polls looked at %d replicas, and resolved %d of %d", polls, w.looks, w.sub.resolved, w.slow.closed)
 	}
 	w.slow.closed = w.sub.want
-	if w.pollFor(minPause); w.sub.resolved != w.sub.want {
+	if w.pollFor(longestGather); w.sub.resolved != w.sub.want {
 		t.Error("the first poll after the replica caught up told of no progress")
 	}
 }

@@ -171,10 +171,13 @@ func (s *Subscriber) Flush() {
 	s.transmit()
 }
 
+// placeEvery is how often a subscriber tries again to find a node for the keys that have none.
+const placeEvery = 2 * time.Millisecond
+
 // Due returns when the subscriber wants an iteration, or zero if the next tick will do.
 func (s *Subscriber) Due() clock.Instant {
 	if len(s.unplaced) > 0 {
-		return s.node.Clock.Now().Add(minPause)
+		return s.node.Clock.Now().Add(placeEvery)
 	}
 	return s.due
 }
