@@ -30,11 +30,13 @@ func requests(through string) (rows []row) {
 		add("range, oldest 20"+of, scan(t, &pb.RangeRequest{Limit: 20, SortOrder: pb.RangeRequest_ASCEND, SortTarget: pb.RangeRequest_CREATE}))
 		add("watch, replay all"+of, replay(t))
 	}
-	add("txn, 3 gets", gets(3))
-	add("txn, 120 gets", gets(120))
+	add("txn, 3 gets", gets(3, false))
+	add("txn, 120 gets", gets(120, false))
+	add("txn, 120 gets of the past", gets(120, true))
 	add("put, 90 B", put(90))
 	add("put, 400 kB", put(400_000))
 	add("put, with a lease", putLeased)
+	add("put, with prev_kv", replace)
 	add("delete, 1 key", remove(1))
 	add("delete, 2000 keys", remove(2000))
 	add("txn, swap 1 key", swap(1))
@@ -104,12 +106,15 @@ func scan(t table, options *pb.RangeRequest) func(*client) {
 	}
 }
 
-func gets(n int) func(*client) {
+func gets(n int, past bool) func(*client) {
 	return func(c *client) {
 		request, asked := &pb.TxnRequest{}, make([]int, n)
 		for i := range asked {
 			asked[i] = popular(many.keys)
 			request.Success = append(request.Success, getOp(many.key(asked[i])))
+			if past {
+				request.Success[i].GetRequestRange().Revision = c.past
+			}
 		}
 		r := must(c.kv.Txn(c.ctx, request))
 		expect(len(r.Responses) == n, "an answer to each get")
@@ -146,8 +151,16 @@ func (c *client) ownLease(keys int) int64 {
 }
 
 func putLeased(c *client) {
-	r := must(c.kv.Put(c.ctx, &pb.PutRequest{Key: []byte(c.own + strconv.Itoa(c.round%8)), Value: someValue(90), Lease: c.ownLease(0), PrevKv: true}))
-	expect(c.round < 8 || r.PrevKv.GetLease() == c.lease, "the lease on the key")
+	key := c.own + strconv.Itoa(popular(1000))
+	must(c.kv.Put(c.ctx, &pb.PutRequest{Key: []byte(key), Value: someValue(90), Lease: c.ownLease(0)}))
+	c.stop()
+	expect(c.round%16 > 0 || c.get(key).Kvs[0].Lease == c.lease, "the lease on the key")
+}
+
+func replace(c *client) {
+	r := must(c.kv.Put(c.ctx, &pb.PutRequest{Key: []byte(c.own), Value: someValue(90), PrevKv: true}))
+	expect(r.PrevKv.GetModRevision() == c.revision, "the last put's record")
+	c.revision = r.Header.Revision
 }
 
 func remove(keys int) func(*client) {
