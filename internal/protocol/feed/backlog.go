@@ -212,8 +212,11 @@ func (b *backlog) due(upTo kv.Revision) (parts []*region, all region) {
 	return parts, region{keys: keys.NewSet(spans...), from: b.horizon(), upTo: min(all.upTo, upTo)}
 }
 
-// scanned takes in all the changes that some regions have before a position.
+// scanned takes in all the changes that some regions have before a position. A sorted file also has the changes between
+// its regions, which may have been sent from their notes since it was made.
 func (b *backlog) scanned(parts []*region, changes []kv.Change, next kv.Change) {
+	alreadySent, _ := slices.BinarySearchFunc(changes, b.next, kv.Change.Compare)
+	changes = changes[alreadySent:]
 	for _, c := range b.listed {
 		b.bytes -= c.Size()
 	}

@@ -157,3 +157,26 @@ func BenchmarkWriteBesideSubscriptions(b *testing.B) {
 		})
 	}
 }
+
+// A sorted file has every change from its first region to its last, so also those that are noted between the two.
+func TestAScanThatGoesOnInAFileRepeatsNoChangeThatWasSentFromItsNote(t *testing.T) {
+	at := func(revision kv.Revision) kv.Change { return kv.Change{Revision: revision, Key: key(1)} }
+	var b backlog
+	b.noteRegion(keys.Set{keys.Users}, 1, 1)
+	b.note(note{Change: at(5)}, btree.NewFreeListG[note](4))
+	b.noteRegion(keys.Set{keys.Users}, 9, 9)
+	var sent []kv.Change
+	for _, filePage := range []struct {
+		changes []kv.Change
+		next    kv.Change
+	}{{[]kv.Change{at(1)}, at(5)}, {[]kv.Change{at(5), at(9)}, kv.Change{Revision: 10}}} {
+		parts, _ := b.due(9)
+		b.scanned(parts, filePage.changes, filePage.next)
+		page := b.page(9, 10)
+		b.sent(page[len(page)-1])
+		sent = append(sent, page...)
+	}
+	if !slices.Equal(sent, []kv.Change{at(1), at(5), at(9)}) || b.bytes != 0 {
+		t.Errorf("it sent %v, and %d bytes are left", sent, b.bytes)
+	}
+}
