@@ -171,15 +171,21 @@ func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool
 	if err != nil {
 		return kv.Record{}, false, err
 	}
-	_, v, err := r.findNewestFirst(&c, key, at)
+	record, found, err := r.getWith(&c, key, at, withValue)
+	return record, found, c.close(err)
+}
+
+// getWith is get with a cursor from openPoints.
+func (r reader) getWith(c *cursor, key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+	_, v, err := r.findNewestFirst(c, key, at)
 	if err != nil || !r.exists(key, v, at) {
-		return kv.Record{}, false, c.close(err)
+		return kv.Record{}, false, err
 	}
 	record := v.record(key)
 	if withValue {
-		record.Value, err = r.checkedValue(&c, key, v)
+		record.Value, err = r.checkedValue(c, key, v)
 	}
-	return record, true, c.close(err)
+	return record, true, err
 }
 
 // exists reports whether key exists at a revision, given its newest version at or below that.

@@ -15,6 +15,9 @@ type View struct {
 	held   *epoch    // from before those were pinned
 	reader reader
 	meter  meter
+	// points serves one get after another, since to open a cursor costs as much as a find. It holds on to Pebble's
+	// memtables, so it is kept only while the view has an allowance left. A view with none may wait for long.
+	points cursor
 }
 
 var _ kv.Reader = (*View)(nil)
@@ -51,6 +54,7 @@ func (v *View) Close() {
 
 func (v *View) release() {
 	if _, open := v.store.views.LoadAndDelete(v); open {
+		_ = v.closePoints(nil)
 		_ = v.pinned.Close() // it can only repeat the error of a read
 		v.held.release()
 	}
@@ -66,14 +70,35 @@ func (v *View) Head(key string, at kv.Revision) (kv.Record, bool, error) {
 
 func (v *View) get(key string, at kv.Revision, withValue bool) (r kv.Record, found bool, err error) {
 	err = v.store.health.do(func() error {
-		r, found, err = v.reader.get(key, at, withValue)
-		return err
+		if v.points.Iterator == nil {
+			if v.points, err = v.reader.openPoints(); err != nil {
+				return err
+			}
+		}
+		r, found, err = v.reader.getWith(&v.points, key, at, withValue)
+		v.reader.meter.read(seekSteps*BytesPerStep + len(r.Value))
+		return v.endRead(err)
 	})
-	v.reader.meter.read(seekSteps*BytesPerStep + len(r.Value))
 	return r, found, v.reader.meter.result(err)
+}
+
+// endRead closes the cursor of the gets, unless more may follow at once.
+func (v *View) endRead(err error) error {
+	if err != nil || v.reader.meter == nil || v.reader.meter.spent() {
+		return v.closePoints(err)
+	}
+	return nil
+}
+
+func (v *View) closePoints(err error) error {
+	if v.points.Iterator != nil {
+		err = v.points.close(err)
+		v.points = cursor{}
+	}
+	return err
 }
 
 // Scan implements kv.Reader.
 func (v *View) Scan(span keys.Span, at kv.Revision, visit visitor) error {
-	return v.reader.meter.result(v.store.health.do(func() error { return v.reader.scan(span, at, visit) }))
+	return v.reader.meter.result(v.store.health.do(func() error { return v.endRead(v.reader.scan(span, at, visit)) }))
 }
