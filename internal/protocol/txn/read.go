@@ -248,10 +248,60 @@ func (c *Coordinator) readNarrowly(op *operation, verdicts kv.Verdicts, at kv.Re
 // readHistory makes an operation's reads at earlier revisions, and then goes on. What they
 // return cannot change, so it does not matter when they are made.
 func (c *Coordinator) readHistory(op *operation, historic []*kv.Op, then func()) {
-	if len(historic) == 0 {
+	switch {
+	case len(historic) == 0:
 		then()
-		return
+	case areManyGets(historic):
+		c.readTogether(op, historic, then)
+	default:
+		c.readApart(op, historic, then)
 	}
+}
+
+// areManyGets reports whether some historic reads are of single keys at one revision, and too many to be sent one by one.
+func areManyGets(historic []*kv.Op) bool {
+	const few = 4
+	differs := func(read *kv.Op) bool {
+		return !read.Span.IsPoint() || read.Query.Revision != historic[0].Query.Revision
+	}
+	return len(historic) > few && !slices.ContainsFunc(historic, differs)
+}
+
+// readTogether is readHistory for areManyGets, with one request to each group. Some failures are those of single reads, and
+// matter only if their branch is taken. After one of those it reads them apart, to find out which.
+func (c *Coordinator) readTogether(op *operation, historic []*kv.Op, then func()) {
+	at, txn := historic[0].Query.Revision, &kv.Txn{Then: make([]kv.Op, len(historic)), Room: op.txn.Room}
+	for i, read := range historic {
+		txn.Then[i] = kv.Op{Span: read.Span, Query: read.Query}
+	}
+	body := func(part *kv.Txn) wire.Body { return &wire.Read{Txn: part, At: at, Mode: wire.Past} }
+	done := func(got parts, err error) {
+		switch {
+		case errors.Is(err, kv.ErrCompacted), errors.Is(err, kv.ErrFuture), errors.Is(err, kv.ErrTooLarge):
+			c.readApart(op, historic, then)
+		case err != nil:
+			c.fail(op, err)
+		default:
+			_, reveals := got.newest()
+			op.reveals = max(op.reveals, reveals)
+			results := kv.Assemble(txn, nil, got.answers(), at).Ops
+			for i, read := range historic {
+				*read = kv.Op{Kind: kv.OpGiven, Given: &results[i].Answer}
+			}
+			then()
+		}
+	}
+	c.rollCall.oncePast(at, op.deadline, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		c.Router.Start(c.gathering(op, txn, txn.Footprint().All, body, done))
+	})
+}
+
+// readApart is readHistory with requests of its own for each read.
+func (c *Coordinator) readApart(op *operation, historic []*kv.Op, then func()) {
 	// They share one window, or thousands of them would each ask hundreds of groups in one iteration.
 	waiting, window := len(historic), max(c.Knobs.Window/len(historic), 2)
 	var failed error
