@@ -35,15 +35,21 @@ func removeAttached(key string, id int64) kv.Op {
 	return when(attachedTo(key, id), remove(keys.Point(key)))
 }
 
+// readSealed reads a lease's header, and as many index rows as a small one has, if it is sealed.
+func readSealed(id int64) kv.Op {
+	index := kv.Op{Span: indexOf(id), Query: &kv.Query{Limit: smallRows, Uncounted: true}}
+	return when(absent(rowOf(id, gateRow)), get(rowOf(id, headerRow)), index)
+}
+
 // finishSmall finishes those of some leases that are sealed and small, in shared writes. It returns the other sealed ones.
 func finishSmall(store Store, ids []int64) (large []int64, err error) {
 	s, err := trusting(store, ids...)
 	if err != nil {
 		return nil, err
 	}
-	read, query := new(kv.Txn), &kv.Query{Limit: smallRows, Uncounted: true}
+	read := new(kv.Txn)
 	for _, id := range ids {
-		read.Then = append(read.Then, when(absent(rowOf(id, gateRow)), get(rowOf(id, headerRow)), kv.Op{Span: indexOf(id), Query: query}))
+		read.Then = append(read.Then, readSealed(id))
 	}
 	result, err := s.Do(read)
 	if err != nil {
@@ -66,7 +72,7 @@ func finishSmall(store Store, ids []int64) (large []int64, err error) {
 		writes[len(writes)-1].add(id, end)
 	}
 	for _, w := range writes {
-		_, err := s.Do(&kv.Txn{Then: w.ends, AnyWidth: true})
+		_, err := s.Do(&kv.Txn{Then: w.ends, AnyWidth: true, Unanswered: true})
 		if errors.Is(err, kv.ErrTooWide) {
 			large = append(large, w.ids...)
 		} else if err != nil {
@@ -123,7 +129,7 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 	var still time.Duration
 	waiter, waits := s.(sleeper)
 	for {
-		header, rev, err := sealedHeader(s, id)
+		header, index, rev, err := sealedHeader(s, id)
 		if header == nil {
 			return rev, err
 		}
@@ -137,7 +143,7 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 			still += pollEvery
 			continue
 		}
-		rev, err = finishFrom(s, *header)
+		rev, err = finishFrom(s, *header, index)
 		if !errors.Is(err, errOvertaken) {
 			return rev, err
 		}
@@ -146,31 +152,38 @@ func Finish(s Store, id int64) (kv.Revision, error) {
 
 // tryFinish is Finish for a reaper. It fails with errOvertaken as soon as somebody else is at work on the lease.
 func tryFinish(s Store, id int64) error {
-	header, _, err := sealedHeader(s, id)
+	header, index, _, err := sealedHeader(s, id)
 	if header != nil {
-		_, err = finishFrom(s, *header)
+		_, err = finishFrom(s, *header, index)
 	}
 	return err
 }
 
-// sealedHeader returns a lease's header, or nil unless it is sealed and unfinished.
-func sealedHeader(s Store, id int64) (*kv.Record, kv.Revision, error) {
-	result, err := s.Do(when(absent(rowOf(id, gateRow)), get(rowOf(id, headerRow))).Txn)
+// sealedHeader returns a lease's header, or nil unless it is sealed and unfinished. It also returns its first index rows.
+func sealedHeader(s Store, id int64) (*kv.Record, kv.Answer, kv.Revision, error) {
+	result, err := s.Do(readSealed(id).Txn)
 	if err != nil || !result.Succeeded || len(result.Ops[0].Records) == 0 {
-		return nil, result.Revision, err
+		return nil, kv.Answer{}, result.Revision, err
 	}
-	return &result.Ops[0].Records[0], result.Revision, nil
+	return &result.Ops[0].Records[0], result.Ops[1].Answer, result.Revision, nil
 }
 
 // finishFrom finishes a sealed lease, unless somebody else changes its header.
-func finishFrom(store Store, header kv.Record) (kv.Revision, error) {
+func finishFrom(store Store, header kv.Record, firstRows kv.Answer) (kv.Revision, error) {
 	id := idOf(header.Key)
 	s, err := trusting(store, id)
 	if err != nil {
 		return 0, err
 	}
-	index, memos := indexOf(id), memosOf(id)
 	f := &finisher{Store: s, id: id, header: header, keys: make(map[string]bool)}
+	// After a recovery those rows will not do, since they may have been read before the index was repaired.
+	if end, small := s.smallEnd(header, firstRows); small && s.checked.published == 0 {
+		result, err := f.Do(&kv.Txn{Then: end.Then, AnyWidth: true, Unanswered: true})
+		if !errors.Is(err, kv.ErrTooWide) {
+			return result.Revision, err
+		}
+	}
+	index, memos := indexOf(id), memosOf(id)
 	f.followed = keys.Span{Start: memos.End, End: memos.End} // calls may need their memos until the last key has gone
 	find := finder{Store: f, wanted: Anywhere, visit: f.add}
 	_, err = scan{span: index, query: kv.Query{Limit: pieceKeys}}.each(f, func(rows []kv.Record) error {
@@ -264,7 +277,7 @@ func (f *finisher) delete(attached []string, more []kv.Op, ends bool) error {
 	if !ends {
 		ops = append(ops, put(rowOf(f.id, headerRow), marked))
 	}
-	result, err := f.Do(&kv.Txn{Then: append(ops, more...), AnyWidth: true})
+	result, err := f.Do(&kv.Txn{Then: append(ops, more...), AnyWidth: true, Unanswered: true})
 	half := len(attached) / 2
 	if errors.Is(err, kv.ErrTooWide) && half > 0 {
 		if err := f.delete(attached[:half], nil, false); err != nil {

@@ -103,6 +103,10 @@ func (c *Coordinator) wrote(op *operation, id group.RequestID, outcome group.Out
 func (c *Coordinator) answer(op *operation, id group.RequestID, outcome group.Outcome) {
 	decision := kv.Decide(op.txn, outcome.Verdicts)
 	op.reveals = max(op.reveals, outcome.Revision)
+	if op.txn.Unanswered && decision.Failure == 0 {
+		c.reveal(op, kv.Result{Revision: outcome.Revision, Succeeded: decision.Succeeded}, nil)
+		return
+	}
 	if !decision.NeedsAnswers || decision.Failure != 0 {
 		c.conclude(op, outcome.Verdicts, nil, outcome.Revision)
 		return
