@@ -166,17 +166,8 @@ func (c *cursor) seekWithinKey(at kv.Revision) bool {
 	return true
 }
 
-func (r reader) get(key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
-	c, err := r.openPoints()
-	if err != nil {
-		return kv.Record{}, false, err
-	}
-	record, found, err := r.getWith(&c, key, at, withValue)
-	return record, found, c.close(err)
-}
-
-// getWith is get with a cursor from openPoints.
-func (r reader) getWith(c *cursor, key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
+// get reads a key with a cursor from openPoints.
+func (r reader) get(c *cursor, key string, at kv.Revision, withValue bool) (kv.Record, bool, error) {
 	_, v, err := r.findNewestFirst(c, key, at)
 	if err != nil || !r.exists(key, v, at) {
 		return kv.Record{}, false, err

@@ -75,7 +75,7 @@ func (v *View) get(key string, at kv.Revision, withValue bool) (r kv.Record, fou
 				return err
 			}
 		}
-		r, found, err = v.reader.getWith(&v.points, key, at, withValue)
+		r, found, err = v.reader.get(&v.points, key, at, withValue)
 		v.reader.meter.read(seekSteps*BytesPerStep + len(r.Value))
 		return v.endRead(err)
 	})
