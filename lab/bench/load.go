@@ -72,19 +72,56 @@ func (b *Bench) Load() error {
 		return Progress{Stage: Loading, Elapsed: time.Since(began), Rows: loaded.Load(), TotalRows: total}
 	})()
 	var sites errgroup.Group
+	cuts := b.groupStarts()
 	for _, site := range b.share.Sites {
 		sites.Go(func() error {
-			window := inflight.New(loadBounds)
-			return inParallel(entering(window, b.ownBatches(site)), loadBounds.Most, func(batch batch) error {
+			for _, runs := range stages(b.ownBatches(site), cuts) {
+				if err := b.loadRuns(site, runs, &loaded); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := sites.Wait()
+	b.loadTime = time.Since(began)
+	return err
+}
+
+// loadRuns writes some runs of batches, a few at once. Each of those has its own window, so a slow group holds up no other.
+func (b *Bench) loadRuns(site int, runs [][]batch, loaded *atomic.Int64) error {
+	streams, bounds := min(len(runs), maxStreams), loadBounds
+	bounds.Least, bounds.Bytes = bounds.Least/streams, max(bounds.Bytes/streams, leastStreamBytes)
+	next := make(chan []batch, len(runs))
+	for _, run := range runs {
+		next <- run
+	}
+	close(next)
+	loads, failed := errgroup.WithContext(context.Background())
+	for range streams {
+		loads.Go(func() error {
+			window := inflight.New(bounds)
+			return inParallel(entering(window, queued(failed, next)), bounds.Most, func(batch batch) error {
 				defer window.Leave(batch.bytes(), time.Now())
 				defer loaded.Add(int64(batch.count))
 				return b.loadBatch(site, batch)
 			})
 		})
 	}
-	err := sites.Wait()
-	b.loadTime = time.Since(began)
-	return err
+	return loads.Wait()
+}
+
+// queued yields the batches of one run after another, until ctx ends.
+func queued(ctx context.Context, runs <-chan []batch) iter.Seq[batch] {
+	return func(yield func(batch) bool) {
+		for run := range runs {
+			for _, batch := range run {
+				if ctx.Err() != nil || !yield(batch) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // entering yields each batch once it has entered a window.
