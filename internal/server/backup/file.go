@@ -205,12 +205,24 @@ type reader struct {
 }
 
 // scan reads a whole file, and passes each page on once it has been checked.
-func scan(in io.Reader, each func(page) error) (s Summary, err error) {
+func scan(in io.Reader, each func(page) error) (Summary, error) {
+	return scanMarked(in, func(p page, _ bookmark) error { return each(p) })
+}
+
+// A bookmark is where a page is in a file, with the checksums before and after it.
+type bookmark struct {
+	offset        int64
+	before, after uint32
+}
+
+// scanMarked is scan, for a caller that will read pages again.
+func scanMarked(in io.Reader, each func(page, bookmark) error) (s Summary, err error) {
 	r := &reader{in: bufio.NewReader(in)}
 	if s.Manifest, err = r.manifest(); err != nil {
 		return s, err
 	}
 	for {
+		at := bookmark{offset: r.offset, before: r.sum}
 		data, err := r.block()
 		if err != nil {
 			return s, err
@@ -229,10 +241,24 @@ func scan(in io.Reader, each func(page) error) (s Summary, err error) {
 			return s, r.damaged("a page cannot be read")
 		}
 		s.add(p)
-		if err := each(p); err != nil {
+		at.after = r.sum
+		if err := each(p, at); err != nil {
 			return s, err
 		}
 	}
+}
+
+// reread returns the page at a bookmark, unless it has changed.
+func reread(in io.ReadSeeker, at bookmark) (p page, err error) {
+	if _, err := in.Seek(at.offset, io.SeekStart); err != nil {
+		return nil, err
+	}
+	r := &reader{in: bufio.NewReader(in), offset: at.offset, sum: at.before}
+	data, err := r.block()
+	if err == nil && (r.sum != at.after || codec.Unmarshal(data, &p) != nil) {
+		err = r.damaged("it has changed since it was checked")
+	}
+	return p, err
 }
 
 func (r *reader) manifest() (m Manifest, err error) {

@@ -63,11 +63,11 @@ func (r *restore) loadRound(ctx context.Context) error {
 			}
 		}
 	}
-	r.done = Size{}
+	r.done, r.unnoted = Size{}, nil
 	if err := r.source.ingest(ctx, false); err != nil {
 		return err
 	}
-	if cl.Leases == 0 {
+	if r.noteLoaded(); cl.Leases == 0 {
 		if err := r.bindLeases(ctx); err != nil {
 			return err
 		}
@@ -120,9 +120,7 @@ func (r *restore) due(leased bool) map[int]bool {
 
 // loadPage has send load the nth page's keys with leases, or its others, and then records that. Several goroutines may call it.
 func (r *restore) loadPage(ctx context.Context, nth int, leased bool, send func(ingest) error) (err error) {
-	r.mu.Lock()
 	in := ingest{Prefix: r.prefix, Cordon: r.claim.Cordon, Floor: r.claim.Floor}
-	r.mu.Unlock()
 	if leased {
 		in.Leases = r.leasesOf(r.pages[nth])
 	}
@@ -133,18 +131,32 @@ func (r *restore) loadPage(ctx context.Context, nth int, leased bool, send func(
 		return err
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.done = r.done.plus(r.sizeOf(nth, leased))
 	r.progress("restoring", r.done, r.total)
-	if leased {
+	if !leased {
+		r.unnoted = append(r.unnoted, nth)
+	}
+	r.mu.Unlock()
+	if leased || !r.noting.TryLock() { // the other pages do not wait for a note
 		return nil
 	}
-	r.claim.Loaded = r.claim.Loaded.with(nth)
+	defer r.noting.Unlock()
 	if time.Since(r.noted) < noteEvery {
 		return nil
 	}
 	r.noted = time.Now()
+	r.noteLoaded()
 	return r.cluster.renew(ctx, r.claim)
+}
+
+// noteLoaded adds to the claim the pages that have been loaded since it was last called.
+func (r *restore) noteLoaded() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, nth := range r.unnoted {
+		r.claim.Loaded = r.claim.Loaded.with(nth)
+	}
+	r.unnoted = nil
 }
 
 // cordon closes the prefix to clients, or finds that an earlier run has. If it cannot, the restore is over.

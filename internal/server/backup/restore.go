@@ -89,9 +89,12 @@ type restore struct {
 	sites   policy.Table
 	bound   map[int64]ttl.Bound // by the IDs in the backup
 
-	mu          sync.Mutex // for all that visits of pages change, the claim included
+	mu          sync.Mutex // for all that visits of pages change, but the claim
 	done, total Size
-	noted       time.Time // when the claim last recorded the pages that have been loaded
+	unnoted     []int // the pages that have been loaded, and are not yet in the claim
+
+	noting sync.Mutex // held by the visit that is renewing the claim
+	noted  time.Time  // when the claim last recorded the pages that have been loaded
 }
 
 func newRestore(ctx context.Context, o RestoreOptions, progress Progress) (r *restore, err error) {

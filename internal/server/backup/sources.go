@@ -1,24 +1,17 @@
 package backup
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/bucket"
-	"github.com/shapeshift-kv/shapeshift/internal/server/inflight"
 )
 
 // A source is the pages of a restore, numbered the same way in every run. No key is selected in two of them.
@@ -29,82 +22,6 @@ type source interface {
 	check(ctx context.Context, found func(nth int, c contents)) error
 	// ingest calls loadPage for each page that is due, for its keys with leases or for the others.
 	ingest(ctx context.Context, leased bool) error
-}
-
-// parcelBytes has a page go in one call, though it ends a little beyond pageBytes. A node takes only so many calls at once.
-const parcelBytes = 2 * batchBytes
-
-// parcelBounds is for the pages of a FILE that are in flight. One node has them all in memory.
-var parcelBounds = inflight.Bounds{Least: readers, Most: 8 * readers, Bytes: 96 << 20, Prompt: 600 * time.Millisecond}
-
-type fileSource struct {
-	*restore
-	in io.ReadSeeker
-}
-
-func (r *restore) openFile(in io.ReadSeeker) (err error) {
-	r.source = fileSource{r, in}
-	r.Manifest, err = (&reader{in: bufio.NewReader(in)}).manifest()
-	return err
-}
-
-func (fileSource) name() string { return "" }
-
-func (f fileSource) selection(nth int) selection {
-	return selection{Prefix: f.prefix, Markers: f.markers, Tombstones: f.orphaned[nth]}
-}
-
-// each visits the last records of each page.
-func (f fileSource) each(ctx context.Context, visit func(nth int, last page)) (Summary, error) {
-	if err := rewind(f.in); err != nil {
-		return Summary{}, err
-	}
-	nth := 0
-	return scan(f.in, func(p page) error {
-		visit(nth, f.selection(nth).last(p))
-		nth++
-		return ctx.Err()
-	})
-}
-
-func (f fileSource) check(ctx context.Context, found func(int, contents)) error {
-	s, err := f.each(ctx, func(nth int, last page) { found(nth, f.selection(nth).contentsOf(last)) })
-	f.Omissions = s.Omissions
-	return err
-}
-
-func (f fileSource) ingest(ctx context.Context, leased bool) error {
-	due := f.due(leased)
-	if len(due) == 0 {
-		return nil
-	}
-	loads, ctx := errgroup.WithContext(ctx)
-	window := inflight.New(parcelBounds)
-	_, err := f.each(ctx, func(nth int, last page) {
-		if due[nth] {
-			p, _ := f.selection(nth).of(last)
-			size := p.bytes()
-			window.Enter(size)
-			loads.Go(func() error {
-				defer window.Leave(size, time.Now())
-				return f.loadPage(ctx, nth, leased, func(in ingest) error { return f.send(ctx, in, p) })
-			})
-		}
-	})
-	return cmp.Or(loads.Wait(), err)
-}
-
-// send takes over the selected records of a page, and has a node load them.
-func (f fileSource) send(ctx context.Context, in ingest, p page) error {
-	p, err := in.prepare(p)
-	in.Ranks = nil
-	for _, some := range p.batches(parcelBytes) {
-		t := task{Parcel: &in, records: codec.Append(make([]byte, 0, some.bytes()+recordBytes*len(some)), &some)}
-		if err := f.cluster.call(ctx, func(ctx context.Context, n node) error { _, err := n.run(ctx, t); return err }); err != nil {
-			return err
-		}
-	}
-	return err
 }
 
 // A chainSource is a full backup in a destination, and the incremental ones after it.
