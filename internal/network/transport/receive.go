@@ -108,7 +108,7 @@ func (t *Transport) serve(tcp net.Conn) {
 		defer hangUp() // first, or TLS would wait to say goodbye
 	}
 	var err error
-	socket.Peers.Run(tcp, func() { err = t.receive(c, p, h.Lane) })
+	socket.Peers.Run(tcp, func() { err = t.receive(c, p, h.Lane, func() int { return unreadBytes(tcp) }) })
 	if errors.Is(err, codec.ErrMalformed) {
 		t.warn("a peer sent a bad packet", "peer", h.From.Name, "address", address, "error", err)
 	}
@@ -143,7 +143,8 @@ func (t *Transport) dismiss(c net.Conn, err error) {
 }
 
 // receive delivers packets until the connection fails.
-func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane) error {
+func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane, unread func() int) error {
+	backlog := unreadWatch{unread: unread}
 	acks := newAcker(c, ackEvery[lane], &p.received[lane])
 	defer acks.stop()
 	r := bufio.NewReaderSize(acks, readBuffer)
@@ -154,6 +155,7 @@ func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane) error {
 			if err != nil {
 				return err
 			}
+			packet.Hop.Excused += uint32(backlog.waited(packet.Hop.Size, now).Milliseconds())
 			packets = append(packets, packet)
 		}
 		t.config.Deliver(p.id, lane, packets)

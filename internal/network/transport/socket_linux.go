@@ -57,3 +57,16 @@ func readTCPState(c net.Conn) tcpState {
 		retransmitted: info.Total_retrans,
 	}
 }
+
+// unreadBytes returns how many have arrived on an accepted connection and wait to be read, or zero if the kernel does not say.
+func unreadBytes(c net.Conn) (unread int) {
+	switch c := c.(type) {
+	case syscall.Conn:
+		if socket, err := c.SyscallConn(); err == nil {
+			socket.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+		}
+	case interface{ NetConn() net.Conn }:
+		return unreadBytes(c.NetConn())
+	}
+	return unread
+}

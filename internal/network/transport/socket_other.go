@@ -15,3 +15,5 @@ func tuneSocket(bool) func(_, _ string, _ syscall.RawConn) error { return nil }
 func readTCPStats(net.Conn) fec.TCPStats { return fec.TCPStats{} }
 
 func readTCPState(net.Conn) tcpState { return tcpState{} }
+
+func unreadBytes(net.Conn) int { return 0 }
