@@ -35,6 +35,34 @@ func TestALoadIntoAPlacedGroupIsWrittenThreeTimesAndStaysThere(t *testing.T) {
 	}
 }
 
+// The load fills one node of each site after another, so the first soon has far more than the rest.
+func TestPlacedGroupsAreLedFromHomeAndALoadThroughThemMovesNothing(t *testing.T) {
+	const megabytes = 224
+	l := newLoader(t, inOrder, 3, 1, 1, 1, 1)
+	l.govern(policy.Policy{Prefix: "row/", Copies: 3})
+	first, rows := l.byID[1].process, int(megabytes*1e6/loadedRowBytes)
+	for group, home := range []plan.Site{"A", "A", "A", "A", "A", "A", "B"} { // two in a row go to each node
+		placed := errors.New("a group has not been placed")
+		first.input(func() {
+			first.host.Scatter(inOrder(group*rows), uint32(group/2), home, func(err error) { placed = err })
+		})
+		l.expect(20*time.Second, func() error { return placed })
+	}
+	for _, r := range l.leaders() {
+		if r.State().Span.Contains(inOrder(6*rows)) && r.Leader() != 4 {
+			t.Errorf("a group that was placed around B is %s", describeReplica(r))
+		}
+	}
+	var copied int64
+	l.drop(where(func(offer *wire.Offer) bool {
+		copied += offer.Bytes
+		return false
+	}))
+	if l.load(3*megabytes, 32, func() {}); copied > 1<<20 {
+		t.Errorf("%d bytes were copied again, and the nodes have %v rows", copied, l.rowsOn(1, 2, 3))
+	}
+}
+
 func TestASiteThatStaysDownIsReplacedARangeAtATime(t *testing.T) {
 	t.Parallel()
 	started := newScript(t, 1, 1, 1, 1, 1)

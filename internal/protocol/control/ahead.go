@@ -24,6 +24,8 @@ const (
 	// The ranges ahead are to last for aheadTime, which is a few times what a move takes.
 	aheadTime          = 10 * time.Second
 	minAhead, maxAhead = 2, 16
+	// placingTime outlasts a split.
+	placingTime = 2 * time.Second
 	// A load is judged once its trail stands for sampledBytes, and then once in lookInterval.
 	sampledBytes, lookInterval = 28 << 20, 500 * time.Millisecond
 )
@@ -79,6 +81,10 @@ func (r *splitter) cellsAhead(growth cut.Growth, mostData bool) []cut.Cell {
 	return cells
 }
 
+// Placing says that a group which this node leads is being cut into many, which will then be scattered. A move to even out
+// the nodes would only have to be undone, so for a moment none is begun.
+func (c *Controller) Placing() { c.placingUntil = c.monitor.Clock.Now().Add(placingTime) }
+
 // Scatter moves a group that this node leads to the nodes whose turn it is, unless it is too large to move
 // cheaply and no load is making it larger. See host.Host.Scatter for home. It is repeated until it reports that no more is to be done.
 func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (done bool) {
@@ -107,9 +113,22 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (d
 	d, timing := decision{Choice: s.choice}, s.timing
 	if s.group.Sites != 0 { // it may have to leave its leader's site
 		d = conform(s)
+		if !d.made() && !s.switching {
+			d = leadFromHome(s, home)
+		}
 		timing = p.retime(s, d.Choice, window{})
 	}
 	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, d.Choice, s.spared), turn, m.Growth().Total > 0)
 	p.place(s, d, timing)
-	return done && !p.placer.Crossing()
+	return done && !p.placer.Crossing() && (home == "" || !s.switching && !d.made())
+}
+
+// leadFromHome decides on a leader in a group's home, once that is able. The load will come from there.
+func leadFromHome(s *situation, home plan.Site) decision {
+	choice, site := s.choice, s.view.World.Index(home)
+	if site < 0 || site == choice.Leader || !s.model.Bounds.Leaders.Has(site) || choice.Protocol == plan.Subset {
+		return decision{Choice: choice}
+	}
+	choice.Leader, choice.Pledged = site, false
+	return decision{choice, "scatter", "it was placed around that site"}
 }

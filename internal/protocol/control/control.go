@@ -128,6 +128,8 @@ type Controller struct {
 	inherited inheritance
 	ticks     uint64
 	nextTick  clock.Instant
+
+	placingUntil clock.Instant // see Placing
 }
 
 // shared is what all the planners of a node have in common.
@@ -171,6 +173,9 @@ func (c *Controller) Meter() *gauge.Meter { return c.monitor.Meter() }
 
 // SetFreeDisk notes how many more bytes the node's disk has room for, besides its reserve.
 func (c *Controller) SetFreeDisk(bytes int64) { c.shared.balancer.SetFreeDisk(bytes) }
+
+// CoresTaken notes the share of the machine's processor time that has lately been taken.
+func (c *Controller) CoresTaken(share float64) { c.traffic.CoresTaken(share) }
 
 // SetMembership brings in new members and policies.
 func (c *Controller) SetMembership(members *membership.View) {
@@ -234,8 +239,7 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	case *advice.Traffic:
 		c.receiveTraffic(msg)
 	case *advice.Shed:
-		canWait := msg.To != 0 && !msg.Urgent // the node will ask again
-		if m := c.members[msg.Group]; m != nil && m.Steerable() && !(canWait && c.monitor.Clock.Now() < m.staysUntil) {
+		if m := c.members[msg.Group]; m != nil && m.Steerable() && !c.putsOff(m, msg) {
 			m.wake()
 			c.lead(m).relieve(from, msg)
 		}
@@ -250,6 +254,15 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	case *advice.InheritedStats:
 		c.inherited.keep(inheritedStats{InheritedStats: *msg, forwarded: true})
 	}
+}
+
+// putsOff reports whether a group ignores a request to move. Its node will ask again.
+func (c *Controller) putsOff(m *member, request *advice.Shed) bool {
+	if request.To == 0 || request.Urgent {
+		return false
+	}
+	awaitsLoad := m.planner != nil && m.planner.merger.awaitsLoad()
+	return awaitsLoad || c.monitor.Clock.Now() < max(m.staysUntil, c.placingUntil)
 }
 
 // receiveTraffic takes in a report, or passes it on. A replica that lags is the last to hear of a new

@@ -102,6 +102,13 @@ func (m *merger) placedForLoad() bool {
 	return m.boundary.Cause == advice.Placed && (m.node.balancer.Loading() || m.replica.LoadRate() > 0)
 }
 
+// awaitsLoad reports whether the group was placed for a load that has yet to reach it. It seems to cost nothing to move,
+// but its new node would end with more than its share.
+func (m *merger) awaitsLoad() bool {
+	empty := m.replica.Usage().TotalBytes == 0
+	return m.boundary.Cause == advice.Placed && empty && (!m.old() || m.node.balancer.Loading())
+}
+
 // rejoining reports whether the group is a piece that is expected to be merged back soon, and so should stay where it is.
 func (m *merger) rejoining() bool {
 	return m.piece() && m.node.view.Clock.Since(m.replica.added) < mergeRetry

@@ -18,6 +18,9 @@ func (h *Host) Worked(share float64, waited time.Duration) { h.node.Worked(share
 // while Status.DelayWanted.
 func (h *Host) WaitedForCores(mean time.Duration) { h.node.Admission.ReportCoreWait(mean) }
 
+// CoresTaken tells the host what share of its machine's processor time has been taken, by anybody. Call it twice a second.
+func (h *Host) CoresTaken(share float64) { h.node.Controller.CoresTaken(share) }
+
 // drainController carries out what the controller has asked for.
 func (h *Host) drainController() {
 	out := h.node.Controller.Output()

@@ -54,6 +54,8 @@ func (l link) Scatter(group plan.GroupID, turn uint32, home plan.Site) bool {
 	return l.node.Controller.Scatter(group, turn, home)
 }
 
+func (l link) Placing() { l.node.Controller.Placing() }
+
 func (l link) Dividing(group plan.GroupID, key string) { l.node.Controller.Dividing(group, key) }
 
 func (l link) Consult(status *wire.GroupStatus, order wire.Inspect) {

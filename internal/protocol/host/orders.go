@@ -39,6 +39,11 @@ func (h *Host) inspect(body *wire.Inspect, done func(wire.GroupStatus, error)) {
 // Split calls done once a group starts at key.
 func (h *Host) Split(key string, done func(error)) { h.split(&wire.Split{Key: key}, done) }
 
+// SplitForScatter is Split, but the halves wait a few seconds for a Scatter before they are moved to even out their nodes.
+func (h *Host) SplitForScatter(key string, done func(error)) {
+	h.split(&wire.Split{Key: key, Placing: true}, done)
+}
+
 // Scatter is Split, but a group that is still small is then moved. Consecutive turns go round the nodes of each site.
 // If its policy limits its copies, it goes to a home and that site's neighbours, unless home is empty.
 func (h *Host) Scatter(key string, turn uint32, home plan.Site, done func(error)) {

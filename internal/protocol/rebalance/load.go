@@ -17,6 +17,8 @@ const (
 	// Work is counted in local reads. Only the proportions matter, and only roughly.
 	entryWork   = 2 // applying an entry
 	leadingWork = 3 // sending it to the other replicas, besides
+	// BytesPerEffort is how many bytes of an entry count as one more in Replica.Applied.
+	BytesPerEffort = 8 << 10
 	// leaderShare is the share of a replica that leading counts as, when replicas are evened out by number.
 	leaderShare = 0.5
 	// significantWork is the work a second below which a node's load is mostly its overheads.
@@ -111,7 +113,7 @@ func (n *nodeLoad) measure(moving bool) {
 		work := weight * (r.readRate + entryWork*r.entryRate)
 		r.load = r.leading.Plus(1, place.Load{Replicas: 1, Work: work, Bytes: bytes})
 		if r.growing() {
-			n.total.Loading++
+			r.load.Loading, r.load.Inflow = 1, r.loadRate*BytesPerEffort
 		}
 		n.total, n.leadingWork = n.total.Plus(1, r.load), n.leadingWork+r.leading.Work
 		if !r.growing() {

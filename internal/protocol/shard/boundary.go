@@ -103,6 +103,8 @@ type Host interface {
 	Consult(*wire.GroupStatus, wire.Inspect)
 	// Scatter is control.Controller.Scatter, whose result is the answer to an order.
 	Scatter(group plan.GroupID, turn uint32, home plan.Site) (done bool)
+	// Placing is control.Controller.Placing.
+	Placing()
 	// Dividing is control.Controller.Dividing, which must come before the split is applied.
 	Dividing(group plan.GroupID, key string)
 }

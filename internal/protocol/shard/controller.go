@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/observe"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/rebalance"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -19,7 +20,7 @@ const (
 	// mergeGrace is how long the controller leaves a group alone after a merge was last asked for.
 	mergeGrace = 2 * time.Second
 	// bytesPerEffort is how many bytes take a node about as long to apply as one more entry does.
-	bytesPerEffort = 8 << 10
+	bytesPerEffort = rebalance.BytesPerEffort
 )
 
 // Command gives a leader what the controller has decided for its group. This is where a switch begins.

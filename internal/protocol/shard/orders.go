@@ -41,6 +41,9 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		}
 		return wire.Reply{Status: status}
 	case *wire.Split:
+		if order.Placing {
+			rep.shard.host.Placing()
+		}
 		if state.Span.Start != order.Key || state.Frozen() {
 			rep.replica.Steering().Split(order.Key)
 			rep.drain()

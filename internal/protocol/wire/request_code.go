@@ -147,6 +147,7 @@ func (b *Split) Code(c *codec.Coder) {
 	codec.Bool(c, 240, &b.Scatter)
 	codec.Uint(c, 241, &b.Turn)
 	codec.String(c, 242, &b.Home)
+	codec.Bool(c, 243, &b.Placing)
 }
 
 // Code implements codec.Value.

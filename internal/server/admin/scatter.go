@@ -44,29 +44,32 @@ func scatter(ctx context.Context, l *loop.Loop, request ScatterRequest) error {
 		}
 		at = append(at, key)
 	}
-	if err := splitAll(ctx, l, at); err != nil {
-		return err
-	}
-	var moves errgroup.Group
-	for i, key := range at {
-		moves.Go(func() error {
-			return l.Do(ctx, func(h *host.Host, done func(error)) { h.Scatter(key, request.Turn+uint32(i), request.Home, done) })
-		})
-	}
-	return moves.Wait()
+	return placement{l, at, request}.bisect(ctx, 0, len(at))
 }
 
-// splitAll bisects, since a group makes one split at a time.
-func splitAll(ctx context.Context, l *loop.Loop, at []string) error {
-	if len(at) == 0 {
-		return nil
+// A placement is a ScatterRequest whose keys have been checked.
+type placement struct {
+	loop *loop.Loop
+	at   []string
+	ScatterRequest
+}
+
+// bisect makes the cuts at[from:to], by halves since a group makes one split at a time. The group before those cuts is
+// moved as soon as it has none left to make.
+func (p placement) bisect(ctx context.Context, from, to int) error {
+	if from == to {
+		if from == 0 {
+			return nil
+		}
+		key, turn := p.at[from-1], p.Turn+uint32(from-1)
+		return p.loop.Do(ctx, func(h *host.Host, done func(error)) { h.Scatter(key, turn, p.Home, done) })
 	}
-	middle := len(at) / 2
-	if err := l.Do(ctx, func(h *host.Host, done func(error)) { h.Split(at[middle], done) }); err != nil {
+	middle := (from + to) / 2
+	if err := p.loop.Do(ctx, func(h *host.Host, done func(error)) { h.SplitForScatter(p.at[middle], done) }); err != nil {
 		return err
 	}
 	var halves errgroup.Group
-	halves.Go(func() error { return splitAll(ctx, l, at[:middle]) })
-	halves.Go(func() error { return splitAll(ctx, l, at[middle+1:]) })
+	halves.Go(func() error { return p.bisect(ctx, from, middle) })
+	halves.Go(func() error { return p.bisect(ctx, middle+1, to) })
 	return halves.Wait()
 }

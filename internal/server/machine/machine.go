@@ -1,4 +1,4 @@
-// Package machine says how much of its machine a node takes when it is not told.
+// Package machine says how much of its machine a node takes when it is not told, and how busy the machine is.
 package machine
 
 import "github.com/KimMachineGun/automemlimit/memlimit"

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
+	"github.com/shapeshift-kv/shapeshift/internal/server/machine"
 	"github.com/shapeshift-kv/shapeshift/internal/server/threads"
 )
 
@@ -32,5 +33,22 @@ func reportCoreWaits(running *loop.Loop) {
 				done(nil)
 			})
 		}
+	}
+}
+
+// reportCoresTaken tells the host how busy its machine is, so that it does not take a shortage of cores for a full link.
+func reportCoresTaken(running *loop.Loop) {
+	var cores machine.Cores
+	for tick := time.Tick(500 * time.Millisecond); ; {
+		select {
+		case <-tick:
+		case <-running.Stopped():
+			return
+		}
+		share := cores.Taken()
+		_ = running.Do(context.Background(), func(h *host.Host, done func(error)) { // it fails only if the loop has stopped
+			h.CoresTaken(share)
+			done(nil)
+		})
 	}
 }

@@ -24,6 +24,9 @@ const (
 	manyNodes, witnessShare = 7, 3
 	// Two ends whose shares of queued bytes differ by less than this are told apart by their number of queues.
 	sameShare = 0.1
+	// A machine whose cores are this full, in percent, delays packets as a link would: in the node, in the kernel, and in any tunnel.
+	// But it still moves leastMachineRate bytes a second, so a queue at a lower rate is the link's. See journal/false-limits.md.
+	fullCores, leastMachineRate = 75, 5e6
 )
 
 // An end is one direction of a site's link.
@@ -47,6 +50,7 @@ func (e *end) likelier(other *end) bool {
 // traffic queues too.
 func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
 	flows, stalls := l.flows(sites), l.stalls(sites)
+	strainedIn, strainedOut := l.strained(sites)
 	in, out := make([]end, len(sites)), make([]end, len(sites))
 	var queues [][2]int
 	for from, name := range sites {
@@ -59,6 +63,7 @@ func (l *Learner) blame(sites []plan.Site) (fullIn, fullOut model.Sites) {
 			allowed := queueing + 2*(flows[from][from].Queue+flows[to][to].Queue) + stalls[from] + stalls[to]
 			queued := flow.Queue > allowed && flow.Queue > allowed+2*ambient(flows, from, to)
 			queued = queued && (flow.Queue >= firstQueue || link.Out.Known() || l.Link(sites[to]).In.Known())
+			queued = queued && !strainedOut.Has(from) && !strainedIn.Has(to)
 			if queued {
 				queues = append(queues, [2]int{from, to})
 			}
@@ -109,6 +114,34 @@ func (l *Learner) stalls(sites []plan.Site) []float64 {
 		}
 	}
 	return stalls
+}
+
+// strained returns the sites whose machines can explain a queue in what they receive, and in what they send.
+func (l *Learner) strained(sites []plan.Site) (in, out model.Sites) {
+	for site, name := range sites {
+		if l.shortOfCores(name, func(r *Report) Rate { return r.In }) {
+			in |= model.Only(site)
+		}
+		if l.shortOfCores(name, func(r *Report) Rate { return r.Out }) {
+			out |= model.Only(site)
+		}
+	}
+	return in, out
+}
+
+// shortOfCores reports whether machines with full cores carry enough of a site's traffic to have its link blamed.
+func (l *Learner) shortOfCores(site plan.Site, direction func(*Report) Rate) bool {
+	var nodes, all, short float64
+	for i := range l.heard {
+		if h := &l.heard[i]; h.site == site {
+			r := direction(&h.Report)
+			nodes, all = nodes+1, all+r.Foreground+r.Background
+			if h.Cores >= fullCores {
+				short += r.Foreground + r.Background
+			}
+		}
+	}
+	return all > nodes*leastMachineRate && short > blamedShare*all
 }
 
 func nearlyFull(p Pipe) bool { return p.Used > p.Capacity/2 }

@@ -25,13 +25,14 @@ type cluster struct {
 	now      clock.Instant
 	learners [5]Learner
 	busy     [5]float64
+	cores    [5]float64
 }
 
 func (c *cluster) run(d time.Duration, traffic func(from, to int) flow) {
 	for range d / period {
 		c.now = c.now.Add(period)
 		for node, site := range sites {
-			var r Report
+			r := Report{Cores: c.cores[node]}
 			for other := range sites {
 				in, out := traffic(other, node), traffic(node, other)
 				r.arrive(sites[other], in.rate*mb, in.queue)
@@ -334,5 +335,27 @@ func TestTheBacklogAfterASilenceIsNoQueue(t *testing.T) {
 	}
 	if !queued(time.Second, time.Second) {
 		t.Error("a queue that outlasts the backlog does not count")
+	}
+}
+
+func TestAQueueThatFullCoresExplainIsNoLimit(t *testing.T) {
+	outOfC := func(queued flow) func(from, to int) flow {
+		return func(from, to int) flow { return intoC(queued)(to, from) }
+	}
+	for name, test := range map[string]struct {
+		cores   float64
+		traffic func(from, to int) flow
+		want    map[string]float64
+	}{
+		"a busy receiver":             {95, intoC(flow{rate: 10, queue: 200}), nil},
+		"a busy sender":               {95, outOfC(flow{rate: 10, queue: 200}), nil},
+		"cores to spare":              {50, intoC(flow{rate: 10, queue: 200}), map[string]float64{"c in": 40}},
+		"too slow for even full ones": {95, intoC(flow{rate: 1, queue: 200}), map[string]float64{"c in": 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := cluster{cores: [5]float64{2: test.cores}}
+			c.run(4*time.Second, test.traffic)
+			c.expect(t, test.want)
+		})
 	}
 }

@@ -23,6 +23,9 @@ const jammedAbove = 200 * time.Millisecond
 // for that, or behind what did, and says nothing of a link's capacity.
 const longSilence, backlogLasts = 2 * time.Second, 2 * time.Second
 
+// coresFade is how many points Report.Cores can fall with each measurement.
+const coresFade = 3
+
 // A Report is what one node has measured since its last, and what it makes of its own site's link.
 type Report struct {
 	In, Out  Rate      // of the node's traffic with other sites
@@ -30,6 +33,7 @@ type Report struct {
 	Planned  []Planned // one for each site that can receive only so much
 	Link     Link
 	Stalled  float64 // the most milliseconds for which its own loop may have delayed a packet, of late
+	Cores    float64 // the percentage of its machine's processor time that has lately been taken, by anybody
 }
 
 // Planned is the bytes a second that the groups which a node leads would send a site, if its link had no limit.
@@ -67,6 +71,7 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Struct(c, 5, (*codedPipe)(&r.Link.In))
 	codec.Struct(c, 6, (*codedPipe)(&r.Link.Out))
 	codeWhole(c, 7, &r.Stalled)
+	codeWhole(c, 8, &r.Cores)
 }
 
 // Code implements codec.Value.
@@ -118,6 +123,7 @@ type Meter struct {
 	least  map[plan.Site]time.Duration // the queue that every packet from a site met, at the last Read
 
 	stalls [2]time.Duration // the longest since the last Read, and in the period before
+	cores  float64          // as in Report
 }
 
 type peer struct {
@@ -165,6 +171,10 @@ func (m *Meter) lane(path Path) (*peer, *lane) {
 // that sends it, and timed at the start of the one that takes it in, so that time looks like a queue.
 func (m *Meter) Stalled(d time.Duration) { m.stalls[0] = max(m.stalls[0], d) }
 
+// CoresTaken notes the share of the machine's processor time that has been taken since the last call. A rise counts
+// at once and a fall slowly, since the queues that a burst of work has caused outlast it.
+func (m *Meter) CoresTaken(share float64) { m.cores = max(100*share, m.cores-coresFade) }
+
 // Sent notes that the network has accepted a packet.
 func (m *Meter) Sent(path Path, bytes int) {
 	_, l := m.lane(path)
@@ -209,7 +219,7 @@ func (m *Meter) Received(path Path, bytes int, boot uint32, sent, now clock.Inst
 func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID) plan.Site, queued func(Path) int) Report {
 	seconds := max(now.Sub(m.readAt), time.Millisecond).Seconds()
 	m.readAt = now
-	r := Report{Stalled: float64(max(m.stalls[0], m.stalls[1])) / float64(time.Millisecond)}
+	r := Report{Stalled: float64(max(m.stalls[0], m.stalls[1])) / float64(time.Millisecond), Cores: m.cores}
 	m.stalls = [2]time.Duration{0, m.stalls[0]}
 	m.least = make(map[plan.Site]time.Duration)
 	m.order = slices.DeleteFunc(m.order, func(p *peer) bool {

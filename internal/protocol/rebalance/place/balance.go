@@ -17,6 +17,7 @@ type Load struct {
 	Work     float64 // each second, in units of a local read
 	Bytes    float64
 	Loading  float64 // how many a bulk load is filling
+	Inflow   float64 // the bytes that it adds to them each second
 }
 
 // Idle reports whether the replicas have so little work that only their number matters.
@@ -29,6 +30,7 @@ func (l Load) Plus(times float64, other Load) Load {
 	l.Work += times * other.Work
 	l.Bytes += times * other.Bytes
 	l.Loading += times * other.Loading
+	l.Inflow += times * other.Inflow
 	return l
 }
 
@@ -39,6 +41,7 @@ func (l *Load) Code(c *codec.Coder) {
 	codec.Float(c, 3, &l.Work)
 	codec.Float(c, 4, &l.Bytes)
 	codec.Float(c, 5, &l.Loading)
+	codec.Float(c, 6, &l.Inflow)
 }
 
 // A Candidate is a replica that its node could give up.

@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -22,6 +23,8 @@ const (
 	// Neighbours with gigabytes are even if they differ by this share. Such gaps add up along a row, and the fullest disk
 	// decides how much a site can hold.
 	evenInBytes = 0.06
+	// A gap is left to a bulk load that brings as much within closesWithin, if the nodes' replicas differ by about dealtWithin at most.
+	closesWithin, dealtWithin = 30 * time.Second, 2
 	// A replica that does this share of its node's work may go however little that node has left.
 	hot = 1.0 / 8
 
@@ -65,12 +68,27 @@ func (s *shedding) fits(o Offload, to Neighbour) bool {
 	if o.Load.Replicas < 1 { // only the leadership
 		return true
 	}
+	if s.loadMayClose(o, to.Load) {
+		return false
+	}
 	after := to.Load.Plus(1, o.Load)
 	narrowsGap := s.bulky() && after.Bytes < s.Load.Bytes
 	share := (after.Replicas <= ceiling*s.mean.Replicas+fewReplicas || narrowsGap) && after.Bytes <= ceiling*s.mean.Bytes+fewBytes
 	disk := to.Disk.After(o.Load.Bytes)
 	room := disk.Roomy(after) || narrowsGap && !disk.cramped(after) && disk.Free > s.Disk.Free
 	return room && (share || s.Disk.cramped(s.Load))
+}
+
+// loadMayClose reports whether an offload would copy data across a gap that a bulk load may be about to close. A load that
+// has been dealt out fills the nodes in turn. One that has not is split again and again on its node, which then has more replicas.
+func (s *shedding) loadMayClose(o Offload, to Load) bool {
+	inflow := s.mean.Inflow * float64(len(s.neighbours)+1)
+	if inflow == 0 || o.Load.Bytes < minMoveBytes || s.Disk.cramped(s.Load) {
+		return false
+	}
+	busy := o.Load.Work >= idleWork && o.Load.Loading == 0
+	dealt := s.Load.Replicas-to.Replicas < dealtWithin+even*s.mean.Replicas
+	return !busy && dealt && s.Load.Bytes-to.Bytes < inflow*closesWithin.Seconds()
 }
 
 // bulky reports whether the nodes hold a few large groups. Their number then says little of their bytes.
