@@ -1101,3 +1101,4 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestRecoverDropsNoWriteThatASurvivorHasLogged` | It expected status 3 only if a write was partial. It now expects that exactly if a key is left in doubt, and still if a write was partial. Each whole put must be made, as before. | As strict on the writes. **Looser on what is served:** the store's own export now gives the status to expect, so an `--apply` that served no key would pass. Two scripts of `lab/sim` still require it to leave none. This test cannot require that a key is served: in one run with such a check, `--apply` made all 30 whole puts and left all of `credit/` in doubt, as the manual allows. |
 | The checker of the disaster seeds | A key that `--apply` serves may lack no part of a transaction. | Stricter. It gains a check, which excuses only a put that was itself among the whole writes. |
 | The checker of `chaos` | It excused the withheld writes of every key that `--apply` left in doubt. It now excuses only keys with writes in a second export, and requires the keys of a `partial` transaction to stay in doubt. | Stricter. It excuses fewer keys, and gains a check. |
+| `TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne` | It let a voter get 960 heartbeats a second, and required each node to begin some, to find a detour. It now allows none, and counts the polls about the rules against the same limit on queries. `sim.TestALargeClusterAsksLittleOfAnyNode` requires the detour, within 5 s where it was 25. | |

@@ -9,8 +9,11 @@
 // says that its detour works. So nothing else leaves the direct path unless the other end is there, and a node that
 // has died costs only the search.
 //
+// A node also polls the system group's voters, with which it may exchange no heartbeats. A query to one that is silent is
+// sent around as well, through one relay, and is answered by the way that it came.
+//
 // Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour is merely
-// late. Only heartbeats are ever sent twice, and no packet passes through two relays.
+// late. Only heartbeats and those queries are ever sent twice, and no packet passes through two relays.
 package detour
 
 import (
@@ -98,6 +101,8 @@ type Map struct {
 	detours  bool          // some link may have one
 	rerouted []plan.NodeID // since the last TakeRerouted
 
+	around map[plan.NodeID]*roundabout
+
 	searches int     // in this beat
 	relays   []*link // through which they go
 	rotation int     // counts the choices of those
@@ -108,7 +113,7 @@ type Map struct {
 func New(self plan.NodeID, c *clock.Clock, peers Peers, network outbox.Network) *Map {
 	return &Map{
 		self: self, clock: c, peers: peers, network: network,
-		byID: make(map[plan.NodeID]*link), bySite: make(map[plan.Site]plan.NodeID),
+		byID: make(map[plan.NodeID]*link), bySite: make(map[plan.Site]plan.NodeID), around: make(map[plan.NodeID]*roundabout),
 	}
 }
 
@@ -174,6 +179,9 @@ func (m *Map) Receive(last plan.NodeID, packet *wire.Packet) plan.NodeID {
 	}
 	if d.To != m.self || m.peers.Membership().Removed(d.From) {
 		return 0
+	}
+	if r := m.around[d.From]; r != nil {
+		r.via = d.Via
 	}
 	if l := m.byID[d.From]; l != nil {
 		m.follow(l, d.Via) // so that an answer to this very packet gets through

@@ -89,6 +89,13 @@ func (m *Map) isDueForSearch(l *link) bool {
 func (m *Map) chooseRelays() {
 	m.rotation++
 	m.relays = m.relays[:0]
+	for _, links := range m.intactBySite() {
+		m.relays = append(m.relays, links[(m.rotation+int(m.self))%len(links)])
+	}
+}
+
+// intactBySite returns the links that are intact, for each site that has any.
+func (m *Map) intactBySite() (sites [][]*link) {
 	bySite := make(map[plan.Site][]*link)
 	for _, l := range m.links {
 		if l.intact(m.clock.Now()) {
@@ -96,8 +103,9 @@ func (m *Map) chooseRelays() {
 		}
 	}
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		m.relays = append(m.relays, bySite[site][(m.rotation+int(m.self))%len(bySite[site])])
+		sites = append(sites, bySite[site])
 	}
+	return sites
 }
 
 // mayHelp reports whether a relay is worth trying for a link. One in the site of either end is the quickest

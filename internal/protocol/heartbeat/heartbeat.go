@@ -32,11 +32,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
-const (
-	// maxMembershipPushes bounds how many peers are sent the membership in a round of heartbeats. A large cluster's is
-	// longer and changes more often, so there the bound is for as many rounds as it has crowds.
-	maxMembershipPushes = 3
-)
+// maxMembershipPushes bounds how many peers are sent the membership in a round of heartbeats. A large cluster's is longer
+// and changes more often, so there the bound is for a longer time.
+const maxMembershipPushes = 3
 
 // ErrRolledBack means that the node's disk is older than one that its peers have heard from. It may
 // have forgotten promises, so it must never take part under its present ID again.
@@ -102,10 +100,10 @@ type Heartbeater struct {
 	// How many lineages had been forgotten at the last memo, and at the last that is durable.
 	forgottenStaged, forgottenSaved int
 
-	beatAt clock.Instant
-	rounds int
-	pushes int // of the membership, in the latest rounds
-	sent   int
+	beatAt     clock.Instant
+	pushes     int // of the membership, since pushesFrom
+	pushesFrom clock.Instant
+	sent       int
 
 	farthest time.Duration // the longest round trip to a peer that is well
 	closeAt  clock.Instant
@@ -150,6 +148,22 @@ func (h *Heartbeater) header() wire.Packet {
 
 // Via returns the node through which packets for another go, or zero if they go directly.
 func (h *Heartbeater) Via(to plan.NodeID) plan.NodeID { return h.detours.Via(to) }
+
+// AskAround sends a message through a third node, which needs no heartbeats with its receiver.
+func (h *Heartbeater) AskAround(to plan.NodeID, m wire.Message) {
+	h.detours.SendAround(to, h.packetOf(m))
+}
+
+// AnswerBy sends a message back by the way that a packet has come.
+func (h *Heartbeater) AnswerBy(came *wire.Detour, to plan.NodeID, m wire.Message) {
+	h.detours.SendBack(to, came, h.packetOf(m))
+}
+
+func (h *Heartbeater) packetOf(m wire.Message) wire.Packet {
+	packet := h.header()
+	packet.Messages = []wire.Message{m}
+	return packet
+}
 
 // Farthest returns the longest round trip to a peer that is well.
 func (h *Heartbeater) Farthest() time.Duration { return h.farthest }
@@ -197,9 +211,7 @@ func (h *Heartbeater) Admit(last plan.NodeID, packet *wire.Packet) (plan.NodeID,
 	rebooted, notice := h.Peers.Admit(from, packet)
 	if notice != nil {
 		// Its heartbeats are ignored, so any detour to it may be stale. The notice retraces the packet's path.
-		answer := h.header()
-		answer.Messages = []wire.Message{notice}
-		h.detours.SendBack(from, packet.Detour, answer)
+		h.AnswerBy(packet.Detour, from, notice)
 		return 0, nil
 	}
 	if rebooted {
@@ -270,8 +282,8 @@ func (h *Heartbeater) Beat() {
 		return
 	}
 	h.beatAt = now.Add(liveness.Interval - h.config.TickInterval/2)
-	if h.rounds++; h.rounds%h.Peers.Crowds() == 0 {
-		h.pushes = 0
+	if h.pushes == 0 || now.Sub(h.pushesFrom) >= h.Peers.Membership().Spaced(liveness.Interval)-liveness.Interval {
+		h.pushes, h.pushesFrom = 0, now
 	}
 	h.detours.Beat()
 	h.noteReroutes()

@@ -36,7 +36,7 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 		case *wire.Membership:
 			h.node.Adopt(&m.View)
 		case *wire.MemberQuery, *wire.MemberReport:
-			h.deliver(from, message, late)
+			h.deliverPoll(from, message, packet.Detour)
 		default:
 			if h.node.Heartbeater.Active() && !h.node.Failed() && (h.node.Peers.Leased() || !node.NeedsLease(message)) {
 				h.deliver(from, message, late)
@@ -54,15 +54,8 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 		h.coordinator.Carried(from, m)
 	case *wire.Pending, *wire.Marker:
 		h.node.Out.Receive(from, m)
-	case *wire.MemberQuery:
-		if forgotten := h.node.Peers.Lease.HearQuery(from, m); h.node.Heartbeater.Begun() {
-			h.node.Heartbeater.AfterForgetting(forgotten, func() { h.node.AnswerMemberQuery(h.shard, from, m) })
-		}
-	case *wire.MemberReport:
-		if h.node.HearMemberReport(h.shard, from, m) {
-			h.shard.WakeAll()
-		}
-		h.resumeIfVouched()
+	case *wire.MemberQuery, *wire.MemberReport:
+		h.deliverPoll(from, message, nil)
 	case *wire.Closings:
 		for ; m != nil; m = h.node.Heartbeater.Closings.TakeEarly(from) {
 			h.node.Heartbeater.HearClosings(from, m)
@@ -90,6 +83,21 @@ func (h *Host) deliver(from plan.NodeID, message wire.Message, late time.Duratio
 			h.node.Controller.Receive(from, message)
 			h.drainController()
 		}
+	}
+}
+
+// deliverPoll takes in a message about the membership lease, and the detour by which it came, if any.
+func (h *Host) deliverPoll(from plan.NodeID, message wire.Message, way *wire.Detour) {
+	switch m := message.(type) {
+	case *wire.MemberQuery:
+		if forgotten := h.node.Peers.Lease.HearQuery(from, m); h.node.Heartbeater.Begun() {
+			h.node.Heartbeater.AfterForgetting(forgotten, func() { h.node.AnswerMemberQuery(h.shard, from, m, way) })
+		}
+	case *wire.MemberReport:
+		if h.node.HearMemberReport(h.shard, from, m, way) {
+			h.shard.WakeAll()
+		}
+		h.resumeIfVouched()
 	}
 }
 

@@ -71,7 +71,7 @@ func (l *MemberLease) announcedBy(sent clock.Instant) bool {
 // askAgainSoon makes a poll due at the next reading of the clock, if a voter has first answered since the last.
 func (l *MemberLease) askAgainSoon() {
 	if slices.ContainsFunc(l.voters(), func(id plan.NodeID) bool { return l.peers.Rollback.known(id).toldBy > l.queriedAt }) {
-		l.polledAt = min(l.polledAt, l.peers.clock.Now().Add(1-Interval))
+		l.repeats.dueAt = min(l.repeats.dueAt, l.peers.clock.Now()+1)
 	}
 }
 
@@ -140,19 +140,19 @@ func (l *MemberLease) hearRecords(from plan.NodeID, report *wire.MemberReport) {
 func (l *MemberLease) weighRecord(r wire.LineageRecord) {
 	check := &l.peers.Rollback
 	peer := check.peer(r.Node)
-	var knowing plan.Nodes
+	knowing := make([]plan.NodeID, 0, 32)
 	if peer.lineage == r.Lineage && !peer.inherited {
-		knowing, r.WholeIn = plan.Nodes{l.peers.self}, max(r.WholeIn, peer.wholeIn)
+		knowing, r.WholeIn = append(knowing, l.peers.self), max(r.WholeIn, peer.wholeIn)
 	}
 	for id, a := range l.answers {
 		i, found := slices.BinarySearchFunc(a.records, r.Node, func(r wire.LineageRecord, id plan.NodeID) int { return cmp.Compare(r.Node, id) })
 		if found && a.records[i].Lineage == r.Lineage && a.recordsAsked >= l.votersKnownBy {
-			knowing, r.WholeIn = knowing.With(id), max(r.WholeIn, a.records[i].WholeIn)
+			knowing, r.WholeIn = append(knowing, id), max(r.WholeIn, a.records[i].WholeIn)
 		}
 	}
 	mostKnow := func(generation uint64) bool {
 		i, known := l.findRoll(generation)
-		return known && plan.MajorityOf(l.rolls[i].Voters).Met(knowing.Has)
+		return known && plan.MajorityOf(l.rolls[i].Voters).Met(func(id plan.NodeID) bool { return slices.Contains(knowing, id) })
 	}
 	for r.WholeIn < l.system.Generation && mostKnow(r.WholeIn) {
 		r.WholeIn++

@@ -18,9 +18,6 @@ const (
 	renewAfter = 5 * time.Second
 	// pollTakes is longer than a poll of voters that can be reached.
 	pollTakes = time.Second
-	// When the voters are late, every member's renewal is overdue at once. So the members of a large cluster form crowds of
-	// this size, and together ask no more of a voter than one crowd would. See journal/bug-lease-stampede.md.
-	crowdSize = 32
 )
 
 // A MemberLease is a node's right to take part in data groups and to answer clients. Its invariant is:
@@ -49,8 +46,9 @@ type MemberLease struct {
 	knownStays
 
 	pollingSince clock.Instant // zero unless a renewal is due
-	polledAt     clock.Instant
-	searched     int // how many members have been asked in turn where the system group is
+	repeats      backoff
+	unanswered   map[plan.NodeID]clock.Instant // when each was sent the first query since its last answer
+	searched     int                           // how many members have been asked in turn where the system group is
 }
 
 // An answer is what one node has reported.
@@ -105,7 +103,7 @@ func (l *MemberLease) Learn(s wire.System) {
 		l.votersKnownBy = max(l.peers.clock.Now(), l.queriedAt+1)
 	}
 	if s.Epoch > l.system.Epoch {
-		l.system, l.polledAt, l.rulesPolledAt = s, 0, 0
+		l.system, l.repeats.dueAt, l.rulesRepeats.dueAt = s, 0, 0
 	}
 	if l.system.Fenced, l.system.Generation = fenced, generation; fenced.Has(l.peers.self) {
 		l.until = 0
@@ -164,15 +162,23 @@ func (l *MemberLease) advance() {
 func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 	p, now := l.peers, l.peers.clock.Now()
 	renewing := l.until.Sub(now) <= MemberLeaseTerm-renewAfter
-	if !renewing {
-		l.pollingSince = 0
-	} else if l.pollingSince == 0 {
-		l.pollingSince, l.polledAt = now, 0
+	switch {
+	case renewing && l.pollingSince == 0:
+		l.pollingSince, l.repeats = now, backoff{}
+	case !renewing && l.pollingSince != 0:
+		l.pollingSince, l.repeats.dueAt = 0, min(l.repeats.dueAt, now.Add(Interval))
 	}
-	if l.polledAt != 0 && now.Sub(l.polledAt) < Interval+l.pause(l.pollingSince) {
+	if now < l.repeats.dueAt {
 		return nil, nil
 	}
-	l.polledAt = now
+	switch {
+	case !renewing:
+		l.repeats = backoff{dueAt: now.Add(Interval)}
+	case p.Leased() && l.Certain(): // there is no hurry
+		l.repeats.note(now, p.members.Spaced(Interval), p.members)
+	default:
+		l.repeats.note(now, Interval, p.members)
+	}
 	about, informants := l.inquire()
 	asked := append(l.strangers(renewing), informants...)
 	if renewing {
@@ -190,18 +196,11 @@ func (l *MemberLease) Poll() (*wire.MemberQuery, plan.Nodes) {
 func (l *MemberLease) grantors(since clock.Instant) plan.Nodes {
 	p := l.peers
 	asked, overdue := l.voters(), l.overdue(since)
-	// The crowds take turns to look for detours, as that takes heartbeats.
-	turn := pollTakes + l.pause(since)
-	if overdue && (int(p.clock.Since(since)/turn)+int(p.self))%p.Crowds() == 0 {
-		for _, id := range l.unheard() {
-			p.Watchlist.seekDetour(id, turn)
-		}
-	}
 	if overdue || len(asked) == 0 { // the voters may have changed, and any node may know the new ones
 		asked = append(asked, p.Linked()...)
 	}
 	if members := p.members.Members; overdue {
-		asked = append(asked, members[l.searched%len(members)].ID)
+		asked = append(asked, members[(l.searched+int(p.self))%len(members)].ID)
 		l.searched++
 	}
 	return asked
@@ -209,17 +208,6 @@ func (l *MemberLease) grantors(since clock.Instant) plan.Nodes {
 
 func (l *MemberLease) overdue(since clock.Instant) bool {
 	return since != 0 && l.peers.clock.Since(since) > pollTakes
-}
-
-// Crowds returns how many times larger the cluster is than a small one. What all its members may do at once is slowed by that.
-func (p *Peers) Crowds() int { return max(len(p.members.Members)/crowdSize, 1) }
-
-// pause returns the extra time between the polls for a renewal that has been due since some time.
-func (l *MemberLease) pause(since clock.Instant) time.Duration {
-	if !l.overdue(since) {
-		return 0
-	}
-	return time.Duration(l.peers.Crowds()-1) * Interval
 }
 
 func (l *MemberLease) voters() plan.Nodes {

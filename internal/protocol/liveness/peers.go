@@ -25,7 +25,6 @@ type peer struct {
 	// Heartbeats go both ways for as long as either side wants them.
 	watchedUntil clock.Instant // by this node
 	wantedUntil  clock.Instant // by the peer
-	soughtUntil  clock.Instant // by this node, only to find a detour
 
 	sent       clock.Instant // its newest heartbeat, on its own clock
 	echo       clock.Instant // the newest of this node's that it has answered
@@ -46,7 +45,7 @@ type peer struct {
 }
 
 func (p *peer) needsHeartbeats(now clock.Instant) bool {
-	return now < max(p.watchedUntil, p.wantedUntil, p.soughtUntil)
+	return now < max(p.watchedUntil, p.wantedUntil)
 }
 
 // Peers is one node's knowledge of the others. It implements View.
@@ -88,7 +87,7 @@ func New(self plan.NodeID, boot wire.Boot, c *clock.Clock, remembered []SyncCoun
 		timing: newTiming(), ownHealth: Healthy,
 	}
 	p.Watchlist = Watchlist{peers: p, began: c.Now()}
-	p.Lease = MemberLease{peers: p, answers: make(map[plan.NodeID]answer)}
+	p.Lease = MemberLease{peers: p, answers: make(map[plan.NodeID]answer), unanswered: make(map[plan.NodeID]clock.Instant)}
 	return p
 }
 
@@ -115,7 +114,6 @@ func (p *Peers) SetMembership(members *membership.View) {
 	}
 	p.members, p.sites, p.home = members, members.Sites(), members.SiteOf(p.self)
 	p.clock.SetSize(len(p.sites), members.Size())
-	p.Watchlist.witnesses = witnessesOf(p.self, members)
 	for _, peer := range p.all {
 		peer.site = members.SiteOf(peer.id)
 	}
@@ -152,7 +150,7 @@ func (p *Peers) Leave() { p.leaving = true }
 // Watched reports whether this node is asking another for heartbeats.
 func (p *Peers) Watched(id plan.NodeID) bool {
 	peer := p.byID[id]
-	return peer != nil && p.clock.Now() < max(peer.watchedUntil, peer.soughtUntil)
+	return peer != nil && p.clock.Now() < peer.watchedUntil
 }
 
 // Linked returns the nodes that should be sent heartbeats: those that it watches, and those that watch it.

@@ -21,7 +21,7 @@ import (
 // it for a lease. So a majority that has applied a change shows when a silent node's lease on older rules began at the
 // latest: some voter of that majority gave it, and has given none since.
 
-// rulesResend is how long an unanswered question waits to be sent again.
+// rulesResend is how long an unanswered question first waits to be sent again.
 const rulesResend = 3 * Interval
 
 // A RulesQuestion is what a node asks the voters about the rules.
@@ -46,9 +46,9 @@ type RulesAnswer struct {
 // rulesPolls is a MemberLease's part in that.
 type rulesPolls struct {
 	// This node as it asks.
-	questions     []*openQuestion // oldest first
-	word          wire.RulesWord
-	rulesPolledAt clock.Instant // zero if a query is due
+	questions    []*openQuestion // oldest first
+	word         wire.RulesWord
+	rulesRepeats backoff
 
 	// This node as a voter. It has a record of every query that it has answered since recordsBegan, when it heard of
 	// the voters in recordedFor.
@@ -75,7 +75,7 @@ type pollRecord struct {
 func (l *MemberLease) AskRules(q RulesQuestion, done func(RulesAnswer, error)) {
 	c := l.peers.clock
 	l.questions = append(l.questions, &openQuestion{q, c.Now(), c.Earliest(), make(map[plan.NodeID]*wire.MemberReport), done})
-	l.word, l.rulesPolledAt = l.word.Merge(q.Word), 0
+	l.word, l.rulesRepeats = l.word.Merge(q.Word), backoff{}
 }
 
 // PollRules is Poll for the questions that are open.
@@ -88,10 +88,11 @@ func (l *MemberLease) PollRules() (*wire.MemberQuery, plan.Nodes) {
 		}
 		return late
 	})
-	if len(l.questions) == 0 || l.rulesPolledAt != 0 && now.Sub(l.rulesPolledAt) < rulesResend {
+	if len(l.questions) == 0 || now < l.rulesRepeats.dueAt {
 		return nil, nil
 	}
-	l.rulesPolledAt, l.queriedAt = now, now
+	l.rulesRepeats.note(now, rulesResend, p.members)
+	l.queriedAt = now
 	var missing []plan.NodeID
 	for _, q := range l.questions {
 		missing = append(missing, q.Missing...)

@@ -31,6 +31,7 @@ type Watchlist struct {
 	peers     *Peers
 	began     clock.Instant
 	witnesses [][]plan.NodeID // for each site, its nodes in the order in which to watch them
+	seating   membership.Seating
 
 	inquiries                  [maxInquiries]slot
 	awaitedNear, awaitedRemote [maxAwaited]slot
@@ -43,15 +44,6 @@ func (w *Watchlist) Watch(id plan.NodeID) {
 	}
 	peer, now := w.peers.peer(id), w.peers.clock.Now()
 	peer.watchedUntil, peer.linkedAt = now.Add(watchFor), cmp.Or(peer.linkedAt, now)
-}
-
-// seekDetour keeps heartbeats going for a moment with a node that does not answer, since only they find a way round a cut
-// link. Unlike with Watch, no rollback check then waits for that node.
-func (w *Watchlist) seekDetour(id plan.NodeID, moment time.Duration) {
-	if id != w.peers.self {
-		peer, now := w.peers.peer(id), w.peers.clock.Now()
-		peer.soughtUntil, peer.linkedAt = now.Add(moment), cmp.Or(peer.linkedAt, now)
-	}
 }
 
 // expire unlinks the peers that neither side wants heartbeats with any more.
@@ -93,6 +85,9 @@ func witnessesOf(self plan.NodeID, r *membership.View) [][]plan.NodeID {
 // because of it.
 func (w *Watchlist) WatchSites() {
 	p := w.peers
+	if w.seating.Due(p.members, p.clock.Now()) {
+		w.witnesses = witnessesOf(p.self, p.members)
+	}
 	for _, nodes := range w.witnesses {
 		n := min(witnessesPerSite, len(nodes))
 		first, spare := nodes[:n], nodes[n:]

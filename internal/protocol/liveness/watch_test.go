@@ -94,17 +94,17 @@ func TestANodeWatchesFewOthersThoughEveryAnswerIsLate(t *testing.T) {
 func TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne(t *testing.T) {
 	const voter, seconds = 1, 25
 	r := fiveSites(76)
-	var queries, beats, strangers, seekers int
+	var queries, strangers int
 	for _, m := range r.Members[3:] {
 		var c clock.Clock
 		c.Advance(clock.Instant(time.Hour), time.Time{})
 		p := New(m.ID, wire.Boot{Nonce: 1}, &c, nil)
 		p.SetMembership(r)
 		p.Lease.Learn(wire.System{Epoch: 1, Voters: plan.Nodes{1, 2, 3}})
-		asked, sought := map[plan.NodeID]bool{}, 0
+		p.Lease.AskRules(RulesQuestion{Timeout: time.Minute}, nil)
+		asked := map[plan.NodeID]bool{}
 		for range seconds * time.Second / Interval {
 			c.Advance(c.Now().Add(Interval), time.Time{})
-			p.Watchlist.expire()
 			_, nodes := p.Lease.Poll()
 			for _, id := range nodes {
 				asked[id] = true
@@ -112,19 +112,47 @@ func TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne(t *testing.T) 
 			if nodes.Has(voter) {
 				queries++
 			}
-			if slices.Contains(p.Linked(), voter) {
-				sought++
+			if _, nodes := p.Lease.PollRules(); nodes.Has(voter) {
+				queries++
+			}
+			if linked := p.Linked(); len(linked) > 0 {
+				t.Fatalf("node %d has begun heartbeats with %v", m.ID, linked)
 			}
 		}
-		beats, strangers, seekers = beats+sought, max(strangers, len(asked)), seekers+min(sought, 1)
+		strangers = max(strangers, len(asked))
 	}
-	if most := 3 * crowdSize * int(time.Second/Interval); queries/seconds > most || beats/seconds > most {
-		t.Errorf("each second a voter gets %d queries and %d heartbeats", queries/seconds, beats/seconds)
+	const small = 32
+	if most := 3 * small * int(time.Second/Interval); queries/seconds > most {
+		t.Errorf("each second a voter gets %d queries", queries/seconds)
 	}
-	if strangers > crowdSize {
+	if strangers > small {
 		t.Errorf("a node asks %d others", strangers)
 	}
-	if seekers != len(r.Members)-3 {
-		t.Errorf("only %d nodes have looked for a detour before their leases would end", seekers)
+}
+
+func TestANodeDialsFewWitnessesWhileItsClusterGrows(t *testing.T) {
+	var c clock.Clock
+	c.Advance(clock.Instant(time.Hour), time.Time{})
+	p, all := New(40, wire.Boot{Nonce: 1}, &c, nil), fiveSites(76).Members
+	dialled := map[plan.NodeID]bool{}
+	pass := func() {
+		c.Advance(c.Now().Add(Interval), time.Time{})
+		p.Watchlist.WatchSites()
+		for _, row := range p.Watchlist.witnesses {
+			dialled[row[0]], dialled[row[1]] = true, true
+		}
+	}
+	for size := 40; size <= len(all); size++ {
+		p.SetMembership(&membership.View{Members: all[:size]})
+		pass()
+	}
+	for range watchFor / Interval {
+		pass()
+	}
+	if len(dialled) > 50 {
+		t.Errorf("it has had %d witnesses", len(dialled))
+	}
+	if want := witnessesOf(40, p.members); !slices.EqualFunc(p.Watchlist.witnesses, want, slices.Equal) {
+		t.Error("it has not taken up its last place")
 	}
 }

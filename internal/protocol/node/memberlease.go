@@ -110,12 +110,18 @@ func (n *Node) PollSystem(replicas Replicas) {
 
 func (n *Node) sendQuery(query *wire.MemberQuery, nodes plan.Nodes) {
 	for _, id := range nodes {
-		n.Out.Send(id, wire.Control, n.Peers.Lease.Address(*query, id))
+		addressed := n.Peers.Lease.Address(*query, id)
+		n.Out.Send(id, wire.Control, addressed)
+		n.Peers.Lease.NoteAsked(id)
+		if n.Peers.SilentVoter(id) && !n.Peers.Watched(id) { // or else heartbeats look for a detour
+			n.Heartbeater.AskAround(id, addressed)
+		}
 	}
 }
 
-// AnswerMemberQuery tells a node that asks for its lease what this one knows of the system group.
-func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wire.MemberQuery) {
+// AnswerMemberQuery tells a node that asks for its lease what this one knows of the system group. way is the detour by
+// which the query came, if any.
+func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wire.MemberQuery, way *wire.Detour) {
 	peers, report := n.Peers, &wire.MemberReport{Query: *query}
 	if n.consultSystem(replicas) {
 		var b plan.Blocker
@@ -129,11 +135,20 @@ func (n *Node) AnswerMemberQuery(replicas Replicas, from plan.NodeID, query *wir
 	if report.Current && query.Word.Reading != 0 {
 		n.answerRules(replicas, from, report)
 	}
-	if report.System = peers.Lease.System(); len(report.Voters) > 0 {
-		peers.Lease.Testify(from, report, replicas.Resumed(plan.SystemGroup))
+	report.System = peers.Lease.System()
+	if len(report.Voters) == 0 {
+		return
+	}
+	peers.Lease.Testify(from, report, replicas.Resumed(plan.SystemGroup))
+	if wentAround(way) {
+		n.Heartbeater.AnswerBy(way, from, report)
+	} else {
 		n.Out.Send(from, wire.Control, report)
 	}
 }
+
+// wentAround reports whether a packet has come by a way that its sender's others do not take.
+func wentAround(way *wire.Detour) bool { return way != nil && way.Searching }
 
 // answerRules adds to a Current report what it says of the users and roles.
 func (n *Node) answerRules(replicas Replicas, from plan.NodeID, report *wire.MemberReport) {
@@ -148,8 +163,11 @@ func (n *Node) answerRules(replicas Replicas, from plan.NodeID, report *wire.Mem
 }
 
 // HearMemberReport takes in an answer, and reports whether the replicas should wake because the node has gained its lease.
-func (n *Node) HearMemberReport(replicas Replicas, from plan.NodeID, report *wire.MemberReport) (gained bool) {
+func (n *Node) HearMemberReport(replicas Replicas, from plan.NodeID, report *wire.MemberReport, way *wire.Detour) (gained bool) {
 	peers := n.Peers
+	if !wentAround(way) {
+		peers.Lease.NoteReached(from)
+	}
 	wasLeased := peers.Leased()
 	n.adoptFence(report.Fenced)
 	peers.Lease.Hear(from, report)

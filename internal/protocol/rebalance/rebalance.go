@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -80,6 +81,8 @@ type Balancer struct {
 
 	load         nodeLoad
 	peers        map[plan.NodeID]peerLoad
+	neighbours   plan.Nodes
+	seating      membership.Seating
 	shedder      shedder
 	reservations reservations
 	quota        quota
@@ -141,9 +144,11 @@ func (b *Balancer) Report(r *advice.LoadReport, peers int) {
 // Balance gives away what the node has too much of.
 func (b *Balancer) Balance() {
 	maps.DeleteFunc(b.peers, func(_ plan.NodeID, p peerLoad) bool { return b.view.Clock.Since(p.at) > reportLifetime })
-	nodes := b.view.Places.Neighbours(b.view.Self)
-	b.out.Watch = append(b.out.Watch, nodes...)
-	around := b.shedder.neighbourhood(nodes)
+	if b.seating.Due(b.view.Membership, b.view.Clock.Now()) {
+		b.neighbours = b.view.Places.Neighbours(b.view.Self)
+	}
+	b.out.Watch = append(b.out.Watch, b.neighbours...)
+	around := b.shedder.neighbourhood(b.neighbours)
 	b.fullest, b.crossings.surveyed = 0, 0
 	for _, n := range around.neighbours {
 		b.fullest = max(b.fullest, n.Load.Bytes)
@@ -158,7 +163,7 @@ func (b *Balancer) Balance() {
 // Outweighs reports whether so many bytes are known to be far more than the mean of this node and its neighbours.
 func (b *Balancer) Outweighs(bytes int) bool {
 	sum, nodes := b.load.total.Bytes, 1.0
-	for _, node := range b.view.Places.Neighbours(b.view.Self) {
+	for _, node := range b.neighbours {
 		peer, ok := b.peers[node]
 		if !ok {
 			return false

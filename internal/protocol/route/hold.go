@@ -45,6 +45,6 @@ func (r *Router) call(h *heldRequest) {
 		r.held.requests = append(r.held.requests, *h)
 		return
 	}
-	r.Watchlist.Await(h.part.to, h.part.sentAt)
+	r.await(h.part)
 	h.part.call = r.Out.Call(h.part.to, h.request, h.replied)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -29,11 +30,11 @@ func (r *Router) Locate(key string) {
 		r.held.sought = cmp.Or(r.held.sought, key)
 		return
 	}
-	if r.Clock.Since(r.search.at) < pause {
+	members, since := r.Peers.Membership(), r.Clock.Since(r.search.at)
+	if since < pause || keys.System.Contains(key) && since < members.Spaced(pause) { // all the members may be seeking that group
 		return
 	}
 	r.search.at = r.Clock.Now()
-	members := r.Peers.Membership()
 	linked := r.Peers.Linked()
 	_, known := r.Directory.Lookup(key)
 	question, asked := &wire.Locate{Key: key, Known: known}, make(map[plan.Site]bool)

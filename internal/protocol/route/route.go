@@ -82,6 +82,7 @@ type Peers interface {
 	liveness.View
 	Connected() bool
 	AnySuspected() bool
+	SilentVoter(plan.NodeID) bool
 	Linked() plan.Nodes
 }
 
@@ -294,7 +295,9 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 // choose returns the replica to send to: a reader in this site, or else the nearest replica of any kind.
 // One on a degraded node is the last resort.
 func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
-	usable := func(id plan.NodeID) bool { return !avoid.Has(id) && r.health(id).Well() }
+	usable := func(id plan.NodeID) bool {
+		return !avoid.Has(id) && r.health(id).Well() && !(group.Group == plan.SystemGroup && r.silentVoter(id))
+	}
 	members := r.Peers.Membership()
 	home := members.SiteOf(r.Self)
 	local := func(id plan.NodeID) bool { return members.SiteOf(id) == home && usable(id) }
@@ -311,6 +314,21 @@ func (r *Router) choose(group plan.Descriptor, avoid plan.Nodes) plan.NodeID {
 	}
 	lastResort := func(id plan.NodeID) bool { return !avoid.Has(id) && r.health(id).Usable() }
 	return liveness.Nearest(r.Peers, group.Replicas, lastResort)
+}
+
+// await has a part's node watched if its answer is late, unless the part is for the system group. Every member asks that
+// group's few voters, which would have heartbeats with them all just when they are late.
+func (r *Router) await(p *part) {
+	if !p.system() {
+		r.Watchlist.Await(p.to, p.sentAt)
+	}
+}
+
+func (p *part) system() bool { return p.span.Start < keys.Users.Start }
+
+// silentVoter reports whether only the polls for the membership lease tell of a node, and it has stopped answering those.
+func (r *Router) silentVoter(id plan.NodeID) bool {
+	return r.Peers.Health(id) == liveness.Unknown && r.Peers.SilentVoter(id)
 }
 
 // health is a node's, except that a removed one is Down. It would otherwise take a second of silence to find that out.
@@ -438,7 +456,7 @@ func (r *Router) Tick() {
 	r.expireShortcuts()
 	for _, p := range r.parts {
 		if p.to != 0 && !p.over && !p.job.over {
-			r.Watchlist.Await(p.to, p.sentAt)
+			r.await(p)
 		}
 		switch job := p.job; {
 		case p.over || job.over:
@@ -456,7 +474,9 @@ func (r *Router) Tick() {
 		case p.to == 0 && now >= p.retryAt:
 			r.retry(p)
 		case p.to != 0 && r.Out.Chase(p.call, p.retryAt) && r.Admission.Gate().MayRetry(p.size):
-			if p.history.tries%2 == 1 && !r.Watchlist.AllLate() {
+			if p.system() && r.Peers.Health(p.to) == liveness.Unknown {
+				p.history.avoid = p.history.avoid.With(p.to) // no heartbeat will show that it is down
+			} else if p.history.tries%2 == 1 && !r.Watchlist.AllLate() {
 				p.history.avoid = plan.Nodes{p.to} // it may be cut off from the rest of its group
 			}
 			r.retry(p)

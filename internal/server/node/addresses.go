@@ -66,14 +66,16 @@ func (f peerFinder) newExchange() addressExchange {
 // run runs until the loop stops.
 func (f peerFinder) run(running *loop.Loop) {
 	ctx := untilHalted(running)
-	var lost plan.Nodes
+	var dialled, lost plan.Nodes
 	var searchedAt time.Time
 	for pause := minSearchPause; sleep(ctx, minSearchPause); {
 		reached, dialling := f.peers.Reach()
-		if slices.ContainsFunc(dialling, func(id plan.NodeID) bool { return !lost.Has(id) }) {
-			pause = minSearchPause
+		stuck := slices.DeleteFunc(slices.Clone(dialling), func(id plan.NodeID) bool { return !dialled.Has(id) })
+		if slices.ContainsFunc(stuck, func(id plan.NodeID) bool { return !lost.Has(id) }) {
+			pause = running.Membership().Spaced(minSearchPause) // all the members may name the same few addresses
 		}
-		if lost = dialling; len(lost) > 0 && time.Since(searchedAt) >= pause {
+		dialled, lost = dialling, stuck
+		if len(lost) > 0 && time.Since(searchedAt) >= pause {
 			f.search(ctx, lost, reached)
 			searchedAt, pause = time.Now(), min(2*pause, maxSearchPause)
 		}
