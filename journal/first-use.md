@@ -25,3 +25,17 @@ The lesson is the second row: a test that uses our own idea of a client checks o
 
 Still untried: systemd as the supervisor, so its restarts and sandbox; a container engine; and a browser with a client
 certificate.
+
+## After the manual was rewritten
+
+A model followed the README and the guides from a fresh clone of 094806ef or just before: one node, three sites, TLS with Auth, backups, holds, the lab, the demo, `bench` against the store and etcd, `chaos`, and a recovery into a new store.
+It also played the table of [old disks](../docs/promises.md#old-disks) on three nodes, except for old disks on a majority. It did not try systemd, containers, S3, `doubt accept` or an upgrade.
+
+| What it found | What was done |
+| --- | --- |
+| `etcdctl` 3.4 refuses a put with both a value and `--ignore-value`, so it cannot send an add. | The manual says so. |
+| `recover` asks for `yes` only on a terminal. From a pipe it prints its plan and exits with 0. | The manual names `--yes`. |
+| After the data directories were deleted, `node` and `init` refused to start again, as designed. | Getting started warns of it. |
+| The runbook lacked the waiting reason `recovery`. | It has it. |
+| The demo at a tenth of its length was 49% slower than its prediction for `rowaa`, and at 0.4 of it 24% quicker. Each was one run, on four shared cores. | The manual says that a short day can lose. |
+| `policy set --help` described `--copies` as "in N of those". | Its flags now stand alone. |

@@ -39,7 +39,7 @@ func changingCommands() []*cobra.Command {
 		quotaCommand(),
 		holdCommand(),
 		pinCommand(),
-		prefixCommand("unpin", "Let the controller choose a prefix's plans again", "/api/unpin"),
+		prefixCommand("unpin", "Let the store choose a prefix's protocol and leader again", "/api/unpin"),
 		keyCommand("split KEY", "Split a group, so that one starts at KEY", "/api/split"),
 		mergeCommand(),
 		siteCommand(),
@@ -214,7 +214,7 @@ func memberCommand(use, short, path string) *cobra.Command {
 }
 
 func policyCommand() *cobra.Command {
-	command := parentCommand("policy", "Set, list and remove the bounds on prefixes' plans")
+	command := parentCommand("policy", "Set, list and remove the rules for where a prefix is stored, and what it survives")
 	command.AddCommand(
 		setPolicyCommand(),
 		readCommand("list", "List the policies", "/api/policies", admin.PrintPolicies),
@@ -267,9 +267,9 @@ func setPolicyCommand() *cobra.Command {
 	prefixFlag(command, &request.Prefix)
 	flags := command.Flags()
 	survive := flags.String("survive", "", "the loss to survive: node, site or two-sites")
-	protocols := flags.StringSlice("protocols", nil, "those allowed, from rowaa,quorum,owner,subset")
-	sites := flags.StringSlice("sites", nil, "those that may hold replicas")
-	flags.Func("copies", "in `N` of those, which the store chooses (default: all)", func(text string) error {
+	protocols := flags.StringSlice("protocols", nil, "the protocols allowed, from rowaa,quorum,owner,subset")
+	sites := flags.StringSlice("sites", nil, "the only sites that may store the keys")
+	flags.Func("copies", "store the keys in only `N` sites, which the store chooses (default: all)", func(text string) error {
 		copies, err := strconv.ParseUint(cmp.Or(text, "0"), 10, 32)
 		if err != nil || copies == 0 && text != "" {
 			return errors.New(`give a number of sites, or "" to inherit it`)
