@@ -232,6 +232,7 @@ func (l *Loop) publish(at clock.Instant) {
 	l.host.SetThreads(l.helpers.threads)
 	l.config.Metrics.noteLoad(share, waited, l.helpers.threads)
 	l.short.Store(l.helpers.threads == 1 && l.worked < time.Duration(l.iterations)*shortIteration)
+	l.writer.severalSites = len(l.Membership().Sites()) > 1
 	l.statusAt, l.worked, l.iterations = at, 0, 0
 	l.config.Metrics.noteQueues(l)
 }

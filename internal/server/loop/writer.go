@@ -11,6 +11,7 @@ import (
 const (
 	// syncSpacing is the least time between the starts of syncs under load. A sync costs much the
 	// same CPU whatever it holds, and a fast disk would otherwise be given thousands a second.
+	// It applies only in a cluster of several sites. Within one, that wait would be most of a write's time.
 	syncSpacing = time.Millisecond
 	// loadedStreak is how many batches in a row must have been waiting for the one before, for the
 	// node to count as loaded. One client's writes, one after another, never make such a streak.
@@ -25,8 +26,9 @@ type writer struct {
 	synced  atomic.Bool // a batch is durable, and the host has not been told
 
 	// Owned by whoever has the turn.
-	begun  bool // in this iteration
-	streak int
+	begun        bool // in this iteration
+	streak       int
+	severalSites bool
 }
 
 type pacedBatch struct {
@@ -40,7 +42,7 @@ func newWriter(log Log, metrics *Metrics) *writer {
 
 func (w *writer) begin(batch wal.Batch) {
 	w.begun = true
-	w.batches <- pacedBatch{batch, w.streak >= loadedStreak}
+	w.batches <- pacedBatch{batch, w.severalSites && w.streak >= loadedStreak}
 }
 
 // endIteration notes whether an iteration that ended one batch began the next.
