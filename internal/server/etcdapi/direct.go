@@ -11,10 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/network/rpc"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/ttl"
 	"github.com/shapeshift-kv/shapeshift/internal/server/auth"
 )
 
@@ -30,7 +28,6 @@ type directCall struct {
 	request any
 	began   time.Time
 	txn     *kv.Txn
-	asked   *kv.Txn // the client's own, which differs if it names a lease
 	pending auth.Pending
 	attempted
 }
@@ -54,14 +51,10 @@ func (d *directCall) Rules() uint64 { return d.pending.Rules() }
 // begin takes a call over. The caller must then flush the session.
 func (s *session) begin(stream *rpc.Stream, request any, now time.Time, batch bool) {
 	d := &directCall{session: s, stream: stream, request: request, began: now, txn: s.plainTxn(stream, request)}
-	d.asked = d.txn
 	if _, reads := request.(*pb.RangeRequest); !reads && d.txn != nil {
 		d.pending.Begin(s.opts.Auth, func() auth.Caller { return s.callerOf(stream) })
 	}
 	d.rules = s.opts.Auth.Version()
-	if d.txn != nil && namesLease(d.txn) {
-		d.txn = d.attaching()
-	}
 	if d.txn == nil || d.rules.Restricts() && !d.rules.Permits(s.callerOf(stream), auth.ToRun(d.txn)) || !s.opts.Auth.Holds(d.rules) {
 		d.pending.End()
 		d.handOver(nil)
@@ -99,7 +92,7 @@ func (s *service) plainTxn(stream *rpc.Stream, request any) (txn *kv.Txn) {
 			txn = txnOf(r)
 		}
 	}
-	if txn == nil || txn.Rehearsal() != nil {
+	if txn == nil || txn.Rehearsal() != nil || namesLease(txn) {
 		return nil
 	}
 	return s.unlessScreened(txn)
@@ -115,25 +108,6 @@ func (s *service) unlessScreened(txn *kv.Txn) *kv.Txn {
 	return txn
 }
 
-// attaching returns what attach would write at its first attempt, or nil if that needs any read.
-func (d *directCall) attaching() *kv.Txn {
-	if d.rules.Restricts() {
-		return nil
-	}
-	store := unreadable{d.opts.Leases.Store(context.Background())}
-	txn, err := ttl.WriterLists(nil).Attaching(store, d.asked, nil, d.opts.Auth.Cell)
-	if err != nil {
-		return nil
-	}
-	return txn
-}
-
-// unreadable is a store for a goroutine that must not wait.
-type unreadable struct{ ttl.Store }
-
-func (unreadable) Do(*kv.Txn) (kv.Result, error) { return kv.Result{}, kv.ErrUnavailable }
-func (unreadable) Group(string) keys.Span        { return keys.Span{} }
-
 func namesLease(txn *kv.Txn) bool {
 	names := func(op kv.Op) bool { return op.Lease != 0 || op.Txn != nil && namesLease(op.Txn) }
 	return slices.ContainsFunc(txn.Then, names) || slices.ContainsFunc(txn.Else, names)
@@ -148,13 +122,7 @@ func (d *directCall) finish(result kv.Result, err error) {
 // answer never waits. The caller must then flush the session.
 func (d *directCall) answer() {
 	endWrite(&d.pending, d.err)
-	attaches := d.txn != d.asked
-	if attaches && d.err == nil {
-		ttl.Unwrap(d.asked, &d.result)
-	}
 	switch size := d.result.Size(); {
-	case attaches && slices.ContainsFunc([]error{kv.ErrNoSuchLease, kv.ErrUnrehearsed, kv.ErrTooCostly}, func(e error) bool { return errors.Is(d.err, e) }):
-		d.handOver(nil) // nothing has changed
 	case d.err != nil && !errors.Is(d.err, kv.ErrTooLarge):
 		d.stream.End(writeError(d.err))
 	case d.err != nil || size > mostDirectAnswer || !d.opts.Auth.Holds(d.rules):
@@ -274,7 +242,7 @@ func (a *answerer) answerBatch() (more bool) {
 	for _, d := range a.batch {
 		d.err = d.opts.Queue.Conclude(d.txn, d.err, now.Sub(d.began))
 		if d.opts.Hot.On() {
-			d.sample(d.stream, func() *kv.Txn { return d.asked }, now.Sub(d.began))
+			d.sample(d.stream, func() *kv.Txn { return d.txn }, now.Sub(d.began))
 		}
 		d.answer()
 		d.unflushed = true
