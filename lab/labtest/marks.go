@@ -20,14 +20,7 @@ func Fails(t *testing.T, journal, symptom string) bool {
 	return knownbug.Fails(t, journal, symptom)
 }
 
-// MayFail is to knownbug.MayFail as Fails is to knownbug.Fails.
-func MayFail(t *testing.T, journal, symptom string) bool {
-	t.Helper()
-	prepareMarked(t)
-	return knownbug.MayFail(t, journal, symptom)
-}
-
-// MayFailUnderLoad is MayFail for a test that keeps cores busy or takes gigabytes. Only a few run at once, and with
+// MayFailUnderLoad is knownbug.MayFail for a test that keeps cores busy or takes gigabytes. Only a few run at once, and with
 // the lowest priority, so that they make no other test late. On a small machine none does, unless it is unmarked.
 func MayFailUnderLoad(t *testing.T, journal, symptom string) bool {
 	t.Helper()

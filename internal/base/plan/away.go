@@ -82,7 +82,10 @@ func NextAwayInSystem(p *Plan, attendance func(NodeID) Attendance) (notes Notes)
 	}
 	voters := p.allVoters()
 	for _, id := range voters {
-		if a := attendance(id); a.Absent && !p.Gone.Has(id) || p.Away.Has(id) && !a.Alive {
+		a := attendance(id)
+		absent := a.Absent && !p.Gone.Has(id)
+		stillAway := p.Away.Has(id) && !a.Alive
+		if absent || stillAway {
 			notes = append(notes, Note{Node: id})
 		}
 	}

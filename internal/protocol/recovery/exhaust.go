@@ -83,7 +83,9 @@ func (x *Exhauster) Take(state *group.State, e *replica.Entry) (*replica.Entry, 
 func (x *Exhauster) noteLogged(state *group.State, e *replica.Entry) error {
 	rest := x.entries[e.Index-x.entries[0].Index:]
 	_, merges := rest[0].Command.(*group.Merge)
-	parts := x.order.Withhold && e.Index > x.confirmed || merges && e.Command == nil
+	withheld := x.order.Withhold && e.Index > x.confirmed
+	mergeLeftOut := merges && e.Command == nil
+	parts := withheld || mergeLeftOut
 	rehearsed := state.Exhausted != nil && state.Exhausted.Confirmed != group.Position{} // perhaps before a restart
 	if !parts || rehearsed {
 		return nil

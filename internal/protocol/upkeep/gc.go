@@ -192,7 +192,8 @@ func (c *Collector) raise(state *group.State, s *Size, full bool) bool {
 	}
 	asked := compacted > state.GCThreshold || slices.ContainsFunc(state.Kept, func(k kv.Kept) bool { return compacted > k.From })
 	merged := !s.measured && len(state.Kept) > 0 // or its halves' thresholds would pile up
-	if !c.worthwhile(s, full) && s.collectedAt != 0 && !asked && !merged {
+	forced := s.collectedAt == 0 || asked || merged
+	if !c.worthwhile(s, full) && !forced {
 		return false
 	}
 	limits, wasWhole := c.limits(state, max(wanted, state.GCThreshold), full), state.Whole()

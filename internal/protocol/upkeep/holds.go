@@ -35,7 +35,10 @@ func (c *Collector) beyondNewHolds(revision kv.Revision) kv.Revision {
 // limits returns the GC thresholds that the holds on a replica's keys allow, if they are below some revision.
 func (c *Collector) limits(state *group.State, below kv.Revision, diskFull bool) (limits []kv.Kept) {
 	for _, h := range c.node.Peers.Membership().Holds {
-		if h.Threshold() >= below || !h.InForce(c.knownUpTo()) || diskFull && !h.OfRunningBackup() {
+		if h.Threshold() >= below || !h.InForce(c.knownUpTo()) {
+			continue
+		}
+		if diskFull && !h.OfRunningBackup() {
 			continue
 		}
 		if span := h.Span().Intersect(state.Span); !span.Empty() {

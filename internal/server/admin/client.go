@@ -89,23 +89,9 @@ func (c Client) Merge(ctx context.Context, key Key, waiting func(Waiting)) error
 }
 
 func (c Client) send(ctx context.Context, method, path string, body []byte, answer any) error {
-	base := "http://" + c.Addr
-	if c.TLS != nil {
-		base = "https://" + c.Addr
-	}
-	if strings.Contains(c.Addr, "://") {
-		base = strings.TrimSuffix(c.Addr, "/")
-	}
-	request, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
+	request, err := c.newRequest(ctx, method, path, body)
 	if err != nil {
-		return fmt.Errorf("%q is not an address; give --admin HOST:PORT", c.Addr)
-	}
-	request.Header.Set("Content-Type", "application/json")
-	if c.Cluster != "" {
-		request.Header.Set(clusterHeader, c.Cluster)
-	}
-	if c.User != "" || c.Password != "" {
-		request.SetBasicAuth(c.User, c.Password)
+		return err
 	}
 	transport := &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true}
 	if c.proof.text != "" {
@@ -140,20 +126,47 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 		}
 	}
 	if response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
-		line, _, _ := strings.Cut(string(text), "\n")
-		if c.TLS == nil && strings.Contains(line, "HTTPS server") {
-			return fmt.Errorf("%s uses TLS; give --certs", c.Addr)
-		}
-		if response.StatusCode == http.StatusServiceUnavailable {
-			return Unavailable(line)
-		}
-		return errors.New(line)
+		return c.failure(response)
 	}
 	if answer == nil {
 		return nil
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
+}
+
+func (c Client) newRequest(ctx context.Context, method, path string, body []byte) (*http.Request, error) {
+	base := "http://" + c.Addr
+	if c.TLS != nil {
+		base = "https://" + c.Addr
+	}
+	if strings.Contains(c.Addr, "://") {
+		base = strings.TrimSuffix(c.Addr, "/")
+	}
+	request, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("%q is not an address; give --admin HOST:PORT", c.Addr)
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.Cluster != "" {
+		request.Header.Set(clusterHeader, c.Cluster)
+	}
+	if c.User != "" || c.Password != "" {
+		request.SetBasicAuth(c.User, c.Password)
+	}
+	return request, nil
+}
+
+// failure returns the error that a response reports.
+func (c Client) failure(response *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
+	line, _, _ := strings.Cut(string(text), "\n")
+	if c.TLS == nil && strings.Contains(line, "HTTPS server") {
+		return fmt.Errorf("%s uses TLS; give --certs", c.Addr)
+	}
+	if response.StatusCode == http.StatusServiceUnavailable {
+		return Unavailable(line)
+	}
+	return errors.New(line)
 }
 
 // ErrSecondCluster is in the status of a node which has found that its cluster was probably founded by mistake.

@@ -85,37 +85,50 @@ func SaveTo(ctx context.Context, named admin.Client, o SaveOptions, progress Pro
 		case err != nil:
 			return err
 		}
-		if s.Omissions, err = v.lacking(); err != nil {
+		if err := v.conclude(ctx, d, &s, o.Incremental, parent); err != nil {
 			return err
 		}
-		if o.Incremental && len(s.Omissions) > 0 {
-			return fmt.Errorf("%v cannot be read: %s; try later, or save the rest without --incremental", s.Omissions[0].Range, s.Omissions[0].Why)
-		}
-		if err := v.findClosures(ctx, &s, parent.Revision); err != nil {
-			return err
-		}
-		if len(s.Pieces) == 0 {
-			_ = d.Put(ctx, s.ID+emptySuffix, nil) // only a clue, in case the manifest is lost
-		}
-		if err := d.writeManifest(ctx, &s); err != nil {
-			return d.unwritable(err)
-		}
-		if unfinished = false; len(s.Omissions) > 0 {
+		unfinished = false
+		switch {
+		case len(s.Omissions) > 0:
 			return nil
-		}
-		if v.systemDown {
+		case v.systemDown:
 			s.KeepHistory = 0 // no pin can be recorded
 			return nil
 		}
-		// A destination has one pin, which each backup moves on.
-		id := xxhash.Sum64String(o.To.Identity()) | membership.ForNextBackup
-		pin := admin.GCPinRequest{ID: id, Revision: kv.Revision(s.Revision), Seconds: uint32(s.KeepHistory.Seconds())}
-		if err := c.setGCPin(ctx, pin); err != nil {
-			return fmt.Errorf("backup %s is whole, but the history for an incremental one is not being kept: %w", s.ID, err)
-		}
-		return nil
+		return c.keepHistory(ctx, o, s)
 	})
 	return s, err
+}
+
+// conclude records what a backup lacks, and writes its manifest. An incremental one must lack nothing.
+func (v view) conclude(ctx context.Context, d destination, s *Stored, incremental bool, parent Listed) (err error) {
+	if s.Omissions, err = v.lacking(); err != nil {
+		return err
+	}
+	if incremental && len(s.Omissions) > 0 {
+		return fmt.Errorf("%v cannot be read: %s; try later, or save the rest without --incremental", s.Omissions[0].Range, s.Omissions[0].Why)
+	}
+	if err := v.findClosures(ctx, s, parent.Revision); err != nil {
+		return err
+	}
+	if len(s.Pieces) == 0 {
+		_ = d.Put(ctx, s.ID+emptySuffix, nil) // only a clue, in case the manifest is lost
+	}
+	if err := d.writeManifest(ctx, s); err != nil {
+		return d.unwritable(err)
+	}
+	return nil
+}
+
+// keepHistory pins the history since a backup. A destination has one pin, which each backup moves on.
+func (c *cluster) keepHistory(ctx context.Context, o SaveOptions, s Stored) error {
+	id := xxhash.Sum64String(o.To.Identity()) | membership.ForNextBackup
+	pin := admin.GCPinRequest{ID: id, Revision: kv.Revision(s.Revision), Seconds: uint32(s.KeepHistory.Seconds())}
+	if err := c.setGCPin(ctx, pin); err != nil {
+		return fmt.Errorf("backup %s is whole, but the history for an incremental one is not being kept: %w", s.ID, err)
+	}
+	return nil
 }
 
 // newest returns the last backup of a cluster that another can build on.

@@ -32,8 +32,10 @@ type selection struct {
 func (s selection) last(p page) page {
 	p = slices.DeleteFunc(p, func(r record) bool {
 		on, _, isMarker := parseOwn(r.key)
-		wanted := bytes.HasPrefix(r.key, s.Prefix) || isMarker && (bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on))
-		return !wanted || r.change != nil && r.change.revision > s.Revision
+		overlaps := bytes.HasPrefix(on, s.Prefix) || bytes.HasPrefix(s.Prefix, on)
+		wanted := bytes.HasPrefix(r.key, s.Prefix) || isMarker && overlaps
+		later := r.change != nil && r.change.revision > s.Revision
+		return !wanted || later
 	})
 	for _, closed := range s.Closed {
 		span, _ := closed.Span() // leaveOutClosed has made it from one

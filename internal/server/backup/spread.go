@@ -21,10 +21,6 @@ func (c *cluster) spread(
 	ctx context.Context, spans []keys.Span, sites policy.Table, suited func(key string) []string,
 	visit func(ctx context.Context, via *cluster, i int) error,
 ) error {
-	type stop struct {
-		via *cluster
-		i   int
-	}
 	queues, ways := make(map[string][]stop), make(map[string]*cluster)
 	for i, span := range spans {
 		var barred []plan.Site
@@ -34,18 +30,7 @@ func (c *cluster) spread(
 			}
 		}
 		isBarred := func(n node) bool { return len(barred) < len(c.status.Sites) && slices.Contains(barred, n.site) }
-		names, best, least := suited(span.Start), -1, 0
-		for j, n := range c.nodes {
-			cost := len(queues[n.name])
-			if n.down {
-				cost += 2 * len(spans)
-			} else if !slices.Contains(names, n.name) {
-				cost += len(spans)
-			}
-			if !isBarred(n) && (best < 0 || cost < least) {
-				best, least = j, cost
-			}
-		}
+		best := c.leastBusy(queues, len(spans), suited(span.Start), isBarred)
 		if best < 0 {
 			return fmt.Errorf("no node in a permitted site can take %v", rangeOf(span))
 		}
@@ -56,6 +41,35 @@ func (c *cluster) spread(
 		}
 		queues[name] = append(queues[name], stop{ways[way], i})
 	}
+	return visitQueues(ctx, queues, visit)
+}
+
+// A stop is the number of a span, and the nodes through which to visit it.
+type stop struct {
+	via *cluster
+	i   int
+}
+
+// leastBusy returns the index of the node that should take one more of so many stops, or -1 if all are barred. A suited
+// node comes before any other, and one that is down comes last.
+func (c *cluster) leastBusy(queues map[string][]stop, stops int, suited []string, isBarred func(node) bool) int {
+	best, least := -1, 0
+	for j, n := range c.nodes {
+		cost := len(queues[n.name])
+		if n.down {
+			cost += 2 * stops
+		} else if !slices.Contains(suited, n.name) {
+			cost += stops
+		}
+		if !isBarred(n) && (best < 0 || cost < least) {
+			best, least = j, cost
+		}
+	}
+	return best
+}
+
+// visitQueues works through each node's queue, tasksPerNode stops at a time.
+func visitQueues(ctx context.Context, queues map[string][]stop, visit func(ctx context.Context, via *cluster, i int) error) error {
 	visits, ctx := errgroup.WithContext(ctx)
 	for _, queue := range queues {
 		// Neighbours are often in one group, so those that run together are taken from far apart.

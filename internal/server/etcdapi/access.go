@@ -142,7 +142,9 @@ func (s *service) recheck(ctx context.Context, q query, a attempted) (kv.Result,
 // blind reports whether a transaction only writes, so that it needs no permission to read.
 func blind(txn *kv.Txn) bool {
 	for i := range txn.Then {
-		if op := &txn.Then[i]; op.Previous || op.IsAdd() || op.Kind != kv.OpPut && op.Kind != kv.OpDelete {
+		op := &txn.Then[i]
+		reads := op.Kind != kv.OpPut && op.Kind != kv.OpDelete
+		if reads || op.Previous || op.IsAdd() {
 			return false
 		}
 	}

@@ -127,8 +127,10 @@ func (e *entrance) answerEmpty(data []byte) ([]byte, error) {
 // hasOldDisk reports whether the data directory is that very member's, and has been found old.
 func (p *process) hasOldDisk(cluster uint64, id plan.NodeID) bool {
 	identity, err := p.dir.Identity(p.Name, p.site())
-	return err == nil && identity.Cluster == cluster && identity.ID == id &&
-		strings.HasPrefix(p.dir.Retired(), host.ErrRolledBack.Error())
+	if err != nil || identity.Cluster != cluster || identity.ID != id {
+		return false
+	}
+	return strings.HasPrefix(p.dir.Retired(), host.ErrRolledBack.Error())
 }
 
 // A diskSeeker calls the members that its node is waiting for.

@@ -75,23 +75,10 @@ func (e *entrance) whyWaiting() error {
 
 // enter gives the incarnation an ID that it may use, and returns the membership to start from.
 func (e *entrance) enter(ctx context.Context) (*membership.View, error) {
-	identity, err := e.dir.Identity(e.Name, e.site())
+	identity, given, err := e.readIdentity()
 	if err != nil {
 		return nil, err
 	}
-	if err := e.notes.read(identity); err != nil {
-		return nil, err
-	}
-	e.newcomer.SetNoted(e.notes.note.Cluster)
-	given := slices.DeleteFunc(slices.Clone(e.Join), func(a string) bool { return a == e.givenPeer || a == e.self.Peer })
-	for _, address := range given {
-		e.newcomer.Learn(address)
-	}
-	e.applicant = e.self
-	e.identity.Store(&identity)
-	e.cluster.Store(identity.Cluster)
-	e.identified.Store(true)
-
 	saved, err := e.dir.Membership()
 	if err != nil {
 		saved = new(membership.View)
@@ -109,7 +96,37 @@ func (e *entrance) enter(ctx context.Context) (*membership.View, error) {
 			given = e.awaitKnock(ctx)
 		}
 	}
-	if why := e.dir.Retired(); (why == registry.ErrFenced.Error() || why == errReplaced.Error()) && e.neverUsed() {
+	return e.reenter(ctx, identity, saved, given)
+}
+
+// readIdentity reads the disk's identity and the note, and lets other nodes ask about them. It also returns the addresses
+// of --join that are not the node's own.
+func (e *entrance) readIdentity() (identity datadir.Identity, given []string, err error) {
+	identity, err = e.dir.Identity(e.Name, e.site())
+	if err != nil {
+		return identity, nil, err
+	}
+	if err := e.notes.read(identity); err != nil {
+		return identity, nil, err
+	}
+	e.newcomer.SetNoted(e.notes.note.Cluster)
+	given = slices.DeleteFunc(slices.Clone(e.Join), func(a string) bool { return a == e.givenPeer || a == e.self.Peer })
+	for _, address := range given {
+		e.newcomer.Learn(address)
+	}
+	e.applicant = e.self
+	e.identity.Store(&identity)
+	e.cluster.Store(identity.Cluster)
+	e.identified.Store(true)
+	return identity, given, nil
+}
+
+// reenter is enter for a node whose disk has an ID. The node keeps that, unless it has been given up.
+func (e *entrance) reenter(ctx context.Context, identity datadir.Identity, saved *membership.View, given []string) (*membership.View, error) {
+	fellows := registry.Addresses(saved, e.self)
+	retired := e.dir.Retired()
+	givenUp := retired == registry.ErrFenced.Error() || retired == errReplaced.Error()
+	if givenUp && e.neverUsed() {
 		return e.applyAgain(ctx, identity, slices.Concat(fellows, given))
 	}
 	if e.dir.Retired() == registry.ErrFenced.Error() {
@@ -117,7 +134,8 @@ func (e *entrance) enter(ctx context.Context) (*membership.View, error) {
 		return nil, registry.ErrFenced
 	}
 	unlisted := slices.DeleteFunc(slices.Clone(given), func(a string) bool { return slices.Contains(fellows, a) })
-	if saved, err = e.catchUp(ctx, saved, unlisted); err != nil {
+	saved, err := e.catchUp(ctx, saved, unlisted)
+	if err != nil {
 		return nil, err
 	}
 	if saved.Fenced.Has(identity.ID) && e.neverUsed() {
@@ -193,7 +211,9 @@ func (e *entrance) catchUp(ctx context.Context, saved *membership.View, addresse
 	defer e.heldUp.Store(nil)
 	for round := 0; ctx.Err() == nil; round++ {
 		asked := addresses
-		if k := e.recentKnock(); alone && k != nil && k.Cluster == e.clusterID() && !slices.Contains(asked, k.Peer.Peer) {
+		k := e.recentKnock()
+		knocked := k != nil && k.Cluster == e.clusterID()
+		if alone && knocked && !slices.Contains(asked, k.Peer.Peer) {
 			asked = append(slices.Clone(asked), k.Peer.Peer)
 		}
 		asking, cancel := context.WithTimeout(ctx, inquiryTimeout)

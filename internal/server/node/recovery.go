@@ -54,7 +54,9 @@ func (l *incarnation) answerRecovery(ctx context.Context, data []byte) ([]byte, 
 	if err := codec.Unmarshal(data, &call); err != nil {
 		return nil, err
 	}
-	if a := l.entrance.admitted.Load(); a != nil && a.Cluster == call.Cluster && a.ID == call.To && l.loop.Load() == nil {
+	a := l.entrance.admitted.Load()
+	forNewID := a != nil && a.Cluster == call.Cluster && a.ID == call.To
+	if forNewID && l.loop.Load() == nil {
 		return codec.Marshal(&recoveryAnswer{Problem: errStarting.Error()}), nil // its files may not be there yet
 	}
 	identity, err := l.dir.Identity(l.Name, l.site())

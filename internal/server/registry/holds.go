@@ -198,9 +198,10 @@ func (g Registry) SetBackupHold(ctx context.Context, hold membership.Hold, now k
 		var writes []kv.Op
 		others, recorded, kind := 0, false, hold.ID&membership.ForNextBackup
 		for _, h := range r.Holds {
+			ahead := h.Until > now && h.Revision > hold.Revision
 			switch {
 			case h.Name != "":
-			case h.ID == hold.ID && kind != 0 && h.Until > now && h.Revision > hold.Revision:
+			case h.ID == hold.ID && kind != 0 && ahead:
 				recorded = true
 			case h.ID == hold.ID && hold.Until > now:
 				recorded = h == hold
