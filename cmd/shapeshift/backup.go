@@ -152,7 +152,8 @@ func unusedName(path string) string {
 		if _, missing := os.Lstat(name); missing != nil {
 			return name
 		}
-		if name = path + ".partial"; n > 1 {
+		name = path + ".partial"
+		if n > 1 {
 			name += fmt.Sprint(".", n)
 		}
 	}

@@ -84,7 +84,8 @@ func (c *Clock) Start(reading kv.Revision) {
 // Steer moves the reading up to a target. If it is ahead of that, it runs slow instead, and twice as much so if the
 // target is itself running slow. Nothing may have read the clock since Advance.
 func (c *Clock) Steer(target kv.Revision, slowTarget bool) {
-	if c.target, c.slowTarget = target, slowTarget; slowTarget {
+	c.target, c.slowTarget = target, slowTarget
+	if slowTarget {
 		c.slack *= 2
 	}
 	c.offset, c.slack = c.offset-c.slack, 0

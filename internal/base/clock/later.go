@@ -17,7 +17,8 @@ func (c Clock) Later(now Instant, wall time.Time) (later Clock, ok bool) {
 	if c.slowTarget {
 		byWall -= byWall / Slowing
 	}
-	if later.Steer(c.target+byWall, c.slowTarget); c.epsilon == 0 {
+	later.Steer(c.target+byWall, c.slowTarget)
+	if c.epsilon == 0 {
 		later.Start(c.Reading())
 	}
 	return later, ok

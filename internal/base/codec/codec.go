@@ -92,7 +92,8 @@ func Unmarshal(data []byte, v Value) error {
 	v.Code(c)
 	c.skipRest()
 	whole := !c.failed && c.tag == endOfInput
-	if c.release(); !whole {
+	c.release()
+	if !whole {
 		return ErrMalformed
 	}
 	return nil
@@ -188,7 +189,8 @@ func Fixed[T ~uint64](c *Coder, field Number, v *T) {
 // Float codes a finite number.
 func Float(c *Coder, field Number, v *float64) {
 	if !c.decoding {
-		if c.next(field); *v != 0 {
+		c.next(field)
+		if *v != 0 {
 			c.putTag(field, protowire.Fixed64Type)
 			c.buf = protowire.AppendFixed64(c.buf, math.Float64bits(*v))
 		}
@@ -203,7 +205,8 @@ func Float(c *Coder, field Number, v *float64) {
 // String codes a string.
 func String[T ~string](c *Coder, field Number, v *T) {
 	if !c.decoding {
-		if c.next(field); *v != "" {
+		c.next(field)
+		if *v != "" {
 			c.putTag(field, protowire.BytesType)
 			c.buf = protowire.AppendString(c.buf, string(*v))
 		}
@@ -215,7 +218,8 @@ func String[T ~string](c *Coder, field Number, v *T) {
 // Bytes codes a byte slice. An empty one decodes as nil.
 func Bytes[T ~[]byte](c *Coder, field Number, v *T) {
 	if !c.decoding {
-		if c.next(field); len(*v) > 0 {
+		c.next(field)
+		if len(*v) > 0 {
 			c.putTag(field, protowire.BytesType)
 			c.buf = protowire.AppendBytes(c.buf, *v)
 		}

@@ -18,7 +18,8 @@ func Struct[T any, P pointerTo[T]](c *Coder, field Number, v *T) {
 		start := len(c.buf)
 		c.open(field)
 		opened := len(c.buf)
-		if P(v).Code(c); len(c.buf) == opened {
+		P(v).Code(c)
+		if len(c.buf) == opened {
 			c.buf, c.last = c.buf[:start], field
 		} else {
 			c.close(field)
@@ -33,7 +34,8 @@ func Struct[T any, P pointerTo[T]](c *Coder, field Number, v *T) {
 	// An absent value is decoded from nothing, so that it still checks its invariants and makes its pointers.
 	next := c.tag
 	c.tag = endOfInput
-	if P(v).Code(c); !c.failed {
+	P(v).Code(c)
+	if !c.failed {
 		c.tag = next
 	}
 }
@@ -49,7 +51,8 @@ func Required[T any, P pointerTo[T]](c *Coder, field Number, v **T) {
 // Optional codes a pointer that may be nil.
 func Optional[T any, P pointerTo[T]](c *Coder, field Number, v **T) {
 	if !c.decoding {
-		if c.next(field); *v != nil {
+		c.next(field)
+		if *v != nil {
 			c.open(field)
 			P(*v).Code(c)
 			c.close(field)

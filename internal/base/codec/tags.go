@@ -23,7 +23,8 @@ func (c *Coder) putTag(field Number, kind protowire.Type) {
 }
 
 func (c *Coder) putVarint(field Number, v uint64) {
-	if c.next(field); v != 0 {
+	c.next(field)
+	if v != 0 {
 		c.buf = binary.AppendUvarint(binary.AppendUvarint(c.buf, protowire.EncodeTag(field, protowire.VarintType)), v)
 	}
 }
@@ -55,7 +56,8 @@ func (c *Coder) readTag() {
 	} else {
 		var n int
 		field, kind, n = protowire.ConsumeTag(c.buf[c.at:])
-		if c.Require(n >= 0 && field != noField); c.failed {
+		c.Require(n >= 0 && field != noField)
+		if c.failed {
 			return
 		}
 		c.at += n
@@ -94,7 +96,8 @@ func (c *Coder) skipRest() {
 
 // advance consumes a value of n bytes that a function of protowire has read. A negative n is its error.
 func (c *Coder) advance(n int) {
-	if c.Require(n >= 0); !c.failed {
+	c.Require(n >= 0)
+	if !c.failed {
 		c.at += n
 		c.readTag()
 	}
@@ -122,7 +125,8 @@ func (c *Coder) varint() uint64 {
 
 func (c *Coder) bytes() []byte {
 	v, n := protowire.ConsumeBytes(c.buf[c.at:])
-	if c.advance(n); len(v) == 0 {
+	c.advance(n)
+	if len(v) == 0 {
 		return nil
 	}
 	return v[:len(v):len(v)]

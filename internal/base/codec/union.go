@@ -53,7 +53,8 @@ func (u *Union[T]) member(number Number) (m member[T]) {
 // Code codes *v, which may be nil. It reports false, and leaves *v nil, if it meets a type of a later release.
 func (u *Union[T]) Code(c *Coder, field Number, v *T) (known bool) {
 	if !c.decoding {
-		if c.next(field); any(*v) != nil {
+		c.next(field)
+		if any(*v) != nil {
 			c.open(field)
 			u.put(c, *v)
 			c.close(field)
@@ -71,7 +72,8 @@ func (u *Union[T]) Code(c *Coder, field Number, v *T) (known bool) {
 // List codes a list, none of whose elements is nil. Decoding leaves out those whose types are of a later release.
 func (u *Union[T]) List(c *Coder, field Number, v *[]T) {
 	if !c.decoding {
-		if c.next(field); len(*v) > 0 {
+		c.next(field)
+		if len(*v) > 0 {
 			c.open(field)
 			for _, element := range *v {
 				u.put(c, element)
@@ -123,11 +125,13 @@ func (u *Union[T]) put(c *Coder, v T) {
 // take decodes a value. It does so into v, if that is not nil, which must then have the type that Peek gives.
 func (u *Union[T]) take(c *Coder, v T) (_ T, known bool) {
 	number := c.tag.field
-	if c.Require(number > 0 && !c.tag.ends() && c.enter(number)); c.failed {
+	c.Require(number > 0 && !c.tag.ends() && c.enter(number))
+	if c.failed {
 		return v, false
 	}
 	m := u.member(number)
-	if known = m.make != nil; known {
+	known = m.make != nil
+	if known {
 		if any(v) == nil {
 			v = m.make()
 		}

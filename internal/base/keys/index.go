@@ -89,7 +89,8 @@ func release[K, T comparable](all map[K]holders[T], key K, item T) bool {
 
 // chargeTree notes that a single key has come or gone, and reports whether their tree must follow.
 func (x *Index[T]) chargeTree() bool {
-	if x.saving = max(x.saving-treeCost, 0); x.saving == 0 {
+	x.saving = max(x.saving-treeCost, 0)
+	if x.saving == 0 {
 		x.pointTree = nil
 	}
 	return x.pointTree != nil

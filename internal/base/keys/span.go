@@ -121,7 +121,8 @@ func (s *Span) Code(c *codec.Coder) {
 		return
 	}
 	var key []byte
-	if codec.Bytes(c, 1, &key); key != nil {
+	codec.Bytes(c, 1, &key)
+	if key != nil {
 		s.End = c.Join(key, "\x00") // one string for both
 		s.Start = s.End[:len(key)]
 		return
@@ -130,7 +131,8 @@ func (s *Span) Code(c *codec.Coder) {
 	// Before version 10 the last group ended with Clients. So that end has a field of its own, and in the usual one it
 	// means the end of Users.
 	if c.Decoding() || s.End != Clients.End {
-		if codec.String(c, 3, &s.End); s.End == Clients.End {
+		codec.String(c, 3, &s.End)
+		if s.End == Clients.End {
 			s.End = Users.End
 		}
 	}

@@ -91,7 +91,8 @@ func (t *tree) each(set Set, yield func(Span) bool) bool {
 		if !t.child[0].each(set, yield) {
 			return false
 		}
-		if set = set.from(t.span.Start); len(set) > 0 && set[0].Start < t.span.End && !yield(t.span) {
+		set = set.from(t.span.Start)
+		if len(set) > 0 && set[0].Start < t.span.End && !yield(t.span) {
 			return false
 		}
 	}

@@ -93,7 +93,8 @@ func (t *Txn) visitProbes(visit func(probe)) {
 		}
 		position += c.width()
 	}, func(op *Op) {
-		if position += int(op.Skipped); op.hasVerdict() {
+		position += int(op.Skipped)
+		if op.hasVerdict() {
 			visit(probe{span: op.Span, op: op, values: op.IgnoreValue, position: position})
 			position++
 		}

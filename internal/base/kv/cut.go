@@ -98,7 +98,8 @@ func (c *Cutter) index() {
 	inElse, elseWrites := false, false
 	for i := range c.nodes {
 		n := &c.nodes[i]
-		if inElse = inElse || n.parent < 0 && n.inElse; inElse && !elseWrites && n.op != nil && n.op.writes() {
+		inElse = inElse || n.parent < 0 && n.inElse
+		if inElse && !elseWrites && n.op != nil && n.op.writes() {
 			n.shared, elseWrites = true, true // so that every part agrees on ElseOnlyReads
 		}
 		span := n.span()

@@ -87,7 +87,8 @@ func (p *Pager) Page(first keys.Span) (*Txn, Verdicts) {
 		page.Room = MaxGroupAnswer
 	}
 	for _, write := range read.after {
-		if write.Span = write.Span.Intersect(first); !write.Span.Empty() {
+		write.Span = write.Span.Intersect(first)
+		if !write.Span.Empty() {
 			page.Then = append(page.Then, write)
 		}
 	}
@@ -114,7 +115,8 @@ func (p *Pager) Shrink() bool {
 
 // Take takes in the answer of the last page. It fails with ErrTooLarge if the records have outgrown the room.
 func (p *Pager) Take(page Answer) error {
-	if p.rest.Start = p.asked.End; p.onlyCounts() {
+	p.rest.Start = p.asked.End
+	if p.onlyCounts() {
 		p.selection.Count += page.Count
 	} else if page.More && len(page.Records) > 0 {
 		p.rest.Start = keys.Point(page.Records[len(page.Records)-1].Key).End
@@ -155,7 +157,8 @@ func (p *Pager) finish() error {
 	} else {
 		p.selection.query.Arrange(&answer)
 	}
-	if p.room -= sizeOf(answer.Records); p.room < 0 {
+	p.room -= sizeOf(answer.Records)
+	if p.room < 0 {
 		return ErrTooLarge
 	}
 	p.answers[p.reads[0].position], p.reads = answer, p.reads[1:]

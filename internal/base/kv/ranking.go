@@ -53,11 +53,13 @@ func (s *ranking) offer(r Record, value []byte) error {
 		}
 		return nil
 	}
-	if s.count++; !s.query.admits(&r) {
+	s.count++
+	if !s.query.admits(&r) {
 		return nil
 	}
 	s.all = append(s.all, &ranked{Record: r, hash: sha256.Sum256(value), piece: piece(0, leastPiece)})
-	if s.held += r.size(); s.held > s.room {
+	s.held += r.size()
+	if s.held > s.room {
 		return ErrTooLarge
 	}
 	return nil
@@ -74,7 +76,8 @@ func (s *ranking) endPass() (again keys.Span) {
 			differ = differ || s.all[to].hash != first.hash
 		}
 		for _, r := range s.all[from:to] {
-			if r.rank, r.piece = from, nil; differ {
+			r.rank, r.piece = from, nil
+			if differ {
 				s.tied[r.Key] = r
 				again = keys.Span{Start: min(cmp.Or(again.Start, r.Key), r.Key), End: max(again.End, keys.Point(r.Key).End)}
 			}

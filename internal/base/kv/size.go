@@ -144,7 +144,8 @@ func (t *Txn) Ceiling() (read *Txn, added int) {
 		if op.mostRecords() == 0 {
 			return
 		}
-		if read.Then = append(read.Then, Op{Kind: OpRange, Span: op.Span}); op.Span.IsPoint() {
+		read.Then = append(read.Then, Op{Kind: OpRange, Span: op.Span})
+		if op.Span.IsPoint() {
 			added += largest
 		} else {
 			added += all
@@ -160,7 +161,8 @@ func (t *Txn) visitTaken(result *Result, visit func(*Op, *OpResult)) {
 		branch = t.Then
 	}
 	for i := range branch {
-		if visit(&branch[i], &result.Ops[i]); branch[i].Kind == OpTxn {
+		visit(&branch[i], &result.Ops[i])
+		if branch[i].Kind == OpTxn {
 			branch[i].Txn.visitTaken(result.Ops[i].Txn, visit)
 		}
 	}

@@ -28,7 +28,8 @@ func (v *Verdicts) CodePlain(c *codec.Coder, field codec.Number) PackedVerdicts 
 
 // CodePacked completes CodePlain.
 func (v *Verdicts) CodePacked(c *codec.Coder, field codec.Number, packed PackedVerdicts) {
-	if codec.Bytes(c, field, &packed); c.Decoding() && len(packed) > 0 {
+	codec.Bytes(c, field, &packed)
+	if c.Decoding() && len(packed) > 0 {
 		c.Require(len(packed)%2 == 0)
 		*v = packed.unpack()
 	}

@@ -63,7 +63,8 @@ func (c Contents) scan(set keys.Set, below kv.Revision, visit func(*mvcc.Version
 			more = visit(v)
 			return more
 		})
-		if below = 0; err != nil || !more {
+		below = 0
+		if err != nil || !more {
 			return err
 		}
 	}
@@ -102,7 +103,8 @@ func (h *Hasher) Step(budget int) (cost int, err error) {
 			h.buf, h.damaged = append(h.buf, "damaged"...), true
 		}
 		h.hash.Write(h.buf)
-		if cost += len(h.buf) + recordCost; cost >= budget {
+		cost += len(h.buf) + recordCost
+		if cost >= budget {
 			h.rest, h.below = set.Within(keys.Span{Start: v.Key, End: set.Bounds().End}), v.Modified
 		}
 		return cost < budget

@@ -60,7 +60,8 @@ func (k *Keeper) steer() {
 	if moved {
 		l.aimed, l.correction = true, k.correction
 		// Only what a peer's lead does not account for is news. A little of that may be only a wrong target.
-		if k.adoptLead(); l.ends != 0 {
+		k.adoptLead()
+		if l.ends != 0 {
 			target = reading(target, l.ends)
 		}
 		if !k.outvoted() && k.clock.Reading()-target > clock.Revisions(leastLead) {
@@ -94,7 +95,8 @@ func (k *Keeper) adoptLead() {
 // Assume moves the cluster time up to a revision, whatever the wall clocks say.
 func (k *Keeper) Assume(rev kv.Revision) {
 	before := k.clock.Reading()
-	if k.clock.Hear(rev); k.source != none && k.clock.Reading() > before {
+	k.clock.Hear(rev)
+	if k.source != none && k.clock.Reading() > before {
 		k.shareLead()
 	}
 }

@@ -72,7 +72,8 @@ func (k *Keeper) leaveOutSlew(now clock.Instant) {
 	gap := now.Sub(k.last)
 	gain := k.slew.gain + clock.Duration(k.clock.Wall()-k.stepped-k.steady) - time.Duration(float64(gap)*k.rate)
 	drift := gap / (2 * wander)
-	if k.slew.gain = gain - min(max(gain, -drift), drift); k.slew.gain.Abs() > leastStep {
+	k.slew.gain = gain - min(max(gain, -drift), drift)
+	if k.slew.gain.Abs() > leastStep {
 		k.stepped, k.slew = k.stepped+clock.Revisions(k.slew.gain), slew{steppedAt: now}
 	}
 }

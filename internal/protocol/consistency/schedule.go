@@ -251,7 +251,8 @@ func (c *Checker) conclude(round *round) group.Command {
 	s, now := &c.schedule, c.node.Clock.Now()
 	leads := round.leader != nil && round.leader.Leads()
 	i := slices.Index(s.rounds, round)
-	if s.rounds = slices.Delete(s.rounds, i, i+1); round.leader != nil {
+	s.rounds = slices.Delete(s.rounds, i, i+1)
+	if round.leader != nil {
 		n := c.notesOn(round.leader)
 		if leads && round.kept != 0 {
 			n.from, n.restarts = round.kept, n.restarts+1

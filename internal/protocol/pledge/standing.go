@@ -112,7 +112,8 @@ func (t *Table) review() Standing {
 		}
 		agrees := offset.Abs() <= t.clockError+max(roundTrip/lopsided, time.Millisecond)
 		p.trusted, p.oneWay = agrees && t.clock.Since(p.since) >= settleFor, roundTrip/2
-		if compared++; !agrees {
+		compared++
+		if !agrees {
 			t.disagreeing++
 		}
 		shared = shared && p.kernel == t.config.Kernel

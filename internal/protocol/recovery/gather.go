@@ -25,7 +25,8 @@ func (r *run) gather(d *decision) error {
 			if err != nil {
 				return err
 			}
-			if all = slices.DeleteFunc(all, func(l group.Logged) bool { return !p.lacks(l, other) }); len(all) == 0 {
+			all = slices.DeleteFunc(all, func(l group.Logged) bool { return !p.lacks(l, other) })
+			if len(all) == 0 {
 				continue
 			}
 			count, err := r.give(p.source, all)
@@ -90,7 +91,8 @@ func (r *run) fetch(from *Replica) (logged, error) {
 		if err := r.callAll([]*Call{call}); err != nil {
 			return nil, err
 		}
-		if encoded = append(encoded, call.Report.Transfer.Bytes...); !call.Report.Transfer.More {
+		encoded = append(encoded, call.Report.Transfer.Bytes...)
+		if !call.Report.Transfer.More {
 			var all logged
 			return all, codec.Unmarshal(encoded, &all)
 		}

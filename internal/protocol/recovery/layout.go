@@ -120,7 +120,8 @@ func (s *survey) judge(p, left *piece, won keys.Set) {
 	// An exhausted log no longer shows a change of voters that was not known to be committed.
 	newest, majority := g.newest(), s.keepsMajority(g) && !mayBeMerged(g, left) && g.replicas[0].Exhausted == nil && !g.inherited
 	whole := len(won) == 1 && won[0] == newest.Span
-	if p.working = majority && whole && s.canEvict(g) && g.sealedOn() == 0 && !g.stuck; p.working {
+	p.working = majority && whole && s.canEvict(g) && g.sealedOn() == 0 && !g.stuck
+	if p.working {
 		p.source, p.span = newest, newest.Span
 		applied := func(record PrepareRecord) bool { return record.Index <= newest.Applied.Index }
 		p.logged = slices.DeleteFunc(slices.Clone(g.replicas[0].PrepareRecords), applied)

@@ -119,7 +119,8 @@ func (r *run) leaveStore(s *survey) error {
 	}
 	var calls []*Call
 	for _, report := range s.reports {
-		if next.Leaving = report.Origin.Open(); report.Origin.Cluster != next.Cluster {
+		next.Leaving = report.Origin.Open()
+		if report.Origin.Cluster != next.Cluster {
 			calls = append(calls, r.call(report.Node, Request{Leave: new(next)}))
 		}
 	}
@@ -159,7 +160,8 @@ func (r *run) successor(s *survey) membership.Origin {
 func (r *run) surveyRestarting() (*survey, error) {
 	for tries, silent := 0, 0; ; tries++ {
 		s, err := r.survey()
-		if silent++; !errors.Is(err, ErrSilent) {
+		silent++
+		if !errors.Is(err, ErrSilent) {
 			silent = 0
 		}
 		exhausted := silent == mostSilentSurveys || tries == mostStartingSurveys

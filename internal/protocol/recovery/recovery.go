@@ -224,7 +224,8 @@ func (r *run) step(s *survey) error {
 	if !systemWorks {
 		d.pieces, d.forced = d.pieces[:1], d.forced[:1]
 	}
-	if r.agreed++; !d.agrees(r.last) {
+	r.agreed++
+	if !d.agrees(r.last) {
 		r.agreed = 1
 	}
 	r.last = d

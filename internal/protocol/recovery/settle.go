@@ -143,7 +143,8 @@ func (t *tally) owedTo(p *piece, outcome group.Outcome) PrepareRecord {
 }
 
 func (t *tally) add(record PrepareRecord, own keys.Set, complete bool) {
-	if t.learnKeys(record); len(record.Everywhere) > 0 || record.Home != nil {
+	t.learnKeys(record)
+	if len(record.Everywhere) > 0 || record.Home != nil {
 		t.Born = record.Born
 	}
 	switch {
@@ -243,7 +244,8 @@ func settle(pieces []*piece, known commits, since kv.Revision) *settlement {
 		switch {
 		case t.Status == group.Done:
 			s.tell(t, forced, t.Outcome)
-			if found.Without = s.concede(t, forced); len(found.Without) > 0 {
+			found.Without = s.concede(t, forced)
+			if len(found.Without) > 0 {
 				found.Fate = Partial
 			} else if len(t.locked) == 0 || len(forced) == 0 {
 				continue

@@ -33,7 +33,8 @@ type decision struct {
 func decide(s *survey, allowEmpty bool) *decision {
 	d := &decision{survey: s, pieces: s.layOut()}
 	for _, p := range d.pieces {
-		if p.left = p.source == nil && !allowEmpty && p.span != keys.System; !p.working && !p.left {
+		p.left = p.source == nil && !allowEmpty && p.span != keys.System
+		if !p.working && !p.left {
 			d.forced = append(d.forced, p)
 		}
 	}
@@ -69,7 +70,8 @@ func (d *decision) learners(p *piece) plan.Nodes {
 func (d *decision) seals() (seals []Seal) {
 	var ids []plan.GroupID
 	for _, p := range d.forced {
-		if ids = append(ids, p.id); p.source != nil {
+		ids = append(ids, p.id)
+		if p.source != nil {
 			ids = append(ids, p.source.Group)
 		}
 	}

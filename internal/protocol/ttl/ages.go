@@ -141,7 +141,8 @@ func (c *crew) saveMarks(uptime Node) {
 	for began, round, wait := c.Now(), 0, time.Second/2; c.Sleep(wait); round++ {
 		view, running := c.Membership(), c.Now().Sub(began)
 		duties, stores := dutiesOf(view, c.Self(), c.Failing), running < 4*time.Second
-		if wait = time.Duration(view.Size()) * time.Second; leadsTeam(duties) {
+		wait = time.Duration(view.Size()) * time.Second
+		if leadsTeam(duties) {
 			wait, stores = time.Second, stores || round%duties[0].teams == duties[0].team
 		}
 		known, wait = known.save(uptime, stores), max(min(running/4, wait), time.Second/2)

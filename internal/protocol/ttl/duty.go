@@ -54,7 +54,8 @@ func dutiesOf(view *membership.View, self plan.NodeID, failing func(plan.NodeID)
 	for i, team := range teams {
 		for member := slices.Index(team, self); member >= 0; {
 			duties = append(duties, duty{i, len(teams), member, len(team)})
-			if member = (member + 1) % len(team); team[member] == self || !failing(team[member]) {
+			member = (member + 1) % len(team)
+			if team[member] == self || !failing(team[member]) {
 				break
 			}
 		}
@@ -70,7 +71,8 @@ func leadsTeam(duties []duty) bool {
 // of returns the duty's part of a table.
 func (d duty) of(table string) keys.Span {
 	span, width := keys.Prefix(table), math.MaxUint64/position(d.members)
-	if span.Start = (width * position(d.member)).in(table); d.member+1 < d.members {
+	span.Start = (width * position(d.member)).in(table)
+	if d.member+1 < d.members {
 		span.End = (width * position(d.member+1)).in(table)
 	}
 	return span

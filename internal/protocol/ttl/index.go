@@ -212,7 +212,8 @@ func (f *finder) searchShort(parts []keys.Span) (rev kv.Revision, long []bool, e
 	}
 	var found []kv.Record
 	for _, part := range result.Ops {
-		if long = append(long, part.More); !part.More {
+		long = append(long, part.More)
+		if !part.More {
 			found = append(found, part.Records...)
 		}
 	}
@@ -252,7 +253,8 @@ func (f *finder) follow(rows []kv.Record) error {
 		case f.putOff != nil:
 			f.putOff(e.span, row.Modified)
 		default:
-			if leasesIn[e.span] = append(leasesIn[e.span], e.id); len(leasesIn[e.span]) == 1 {
+			leasesIn[e.span] = append(leasesIn[e.span], e.id)
+			if len(leasesIn[e.span]) == 1 {
 				spans = append(spans, e.span)
 			}
 		}

@@ -48,7 +48,8 @@ func (l Lease) create() kv.Op {
 
 // Grant makes a lease, whose TTL may be longer than was asked for.
 func Grant(s Store, l Lease) (Lease, kv.Revision, error) {
-	if l.TTL = max(l.TTL, MinTTL); l.TTL > MaxTTL {
+	l.TTL = max(l.TTL, MinTTL)
+	if l.TTL > MaxTTL {
 		return l, 0, ErrTooLong
 	}
 	result, err := s.Do(l.create().Txn)

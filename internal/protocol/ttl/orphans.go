@@ -185,7 +185,8 @@ func (c *Screen) DeleteOrphans(s Store, among keys.Set) (kv.Revision, error) {
 			return 0, err
 		}
 	}
-	if next.upTo = result.Revision; !among.Bounds().IsPoint() {
+	next.upTo = result.Revision
+	if !among.Bounds().IsPoint() {
 		c.swept.Store(next)
 	}
 	return result.Revision, nil

@@ -97,7 +97,8 @@ func (l *attempts) review(n Node) {
 			groups[i] = group
 		}
 		l.mu.Lock()
-		if a.groups, a.stuck = groups, now.Sub(a.since) >= stuckAfter; a.stuck {
+		a.groups, a.stuck = groups, now.Sub(a.since) >= stuckAfter
+		if a.stuck {
 			stuck = append(stuck, a)
 		}
 		l.mu.Unlock()

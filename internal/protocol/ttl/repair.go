@@ -139,7 +139,8 @@ func repair(n Node) {
 		case err != nil:
 		case p.covers(view) && !p.partial:
 			// A repair from before disk format 9 recorded no suspects, and every node would keep asking for them.
-			if owedSince = n.Now(); !screen.Clear(view) && (suspects{after: goalOf(view)}).record(n) == nil {
+			owedSince = n.Now()
+			if !screen.Clear(view) && (suspects{after: goalOf(view)}).record(n) == nil {
 				_ = screen.Refresh(n, n.Now())
 			}
 		case n.Now().Sub(owedSince) >= time.Duration(duties[0].team)*repairHeadStart:
@@ -197,7 +198,8 @@ func (r *repairer) survey(publish func() bool) {
 		for !span.Empty() {
 			var broken []brokenPage
 			part, err := groupOf(salvaging{r}, span.Start)
-			if part = part.Intersect(span); err == nil {
+			part = part.Intersect(span)
+			if err == nil {
 				broken, err = findBroken(r, part, part, slices.Clone)
 			} else { // nobody knows where that group ends, but none goes past the end of a list of sites
 				part, _ = r.Membership().Policies.Zone(span.Start)
@@ -229,7 +231,8 @@ func (r *repairer) mend() {
 func findBroken(s Store, group, span keys.Span, treat func([]kv.Record) []kv.Record) (broken []brokenPage, _ error) {
 	_, err := scan{span: span, query: kv.Query{Leased: true, KeysOnly: true}}.each(salvaging{s}, func(page []kv.Record) error {
 		lacking, err := lackingRows(salvaging{s}, page)
-		if lacking = treat(lacking); len(lacking) > 0 {
+		lacking = treat(lacking)
+		if len(lacking) > 0 {
 			found := brokenPage{group: group, span: keys.Span{Start: lacking[0].Key, End: keys.Point(lacking[len(lacking)-1].Key).End}}
 			for _, key := range lacking {
 				found.leases = append(found.leases, key.Lease)
@@ -281,7 +284,8 @@ func (r *repairer) warn(p progress) error {
 	if err := (suspects{after: p, keys: keys.NewSet(spans...)}).record(r); err != nil || len(spans) == 0 || r.heard {
 		return err
 	}
-	if r.heard = r.sleep(SuspectsTerm + SuspectsTerm/16); !r.heard {
+	r.heard = r.sleep(SuspectsTerm + SuspectsTerm/16)
+	if !r.heard {
 		return kv.ErrUnavailable
 	}
 	return nil
@@ -343,7 +347,8 @@ func (s salvaging) Do(t *kv.Txn) (kv.Result, error) {
 func startAll(s Store) error {
 	var page []Lease
 	_, err := List(s, 0, 0, func(l Lease) (err error) {
-		if page = append(page, l); len(page) == pageRows {
+		page = append(page, l)
+		if len(page) == pageRows {
 			page, err = nil, Start(s, page)
 		}
 		return err

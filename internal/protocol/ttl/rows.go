@@ -173,7 +173,8 @@ func (c scan) each(s Store, visit func([]kv.Record) error) (first kv.Revision, e
 			first = result.Revision
 		}
 		page := result.Ops[0].Records
-		if more = result.Ops[0].More; len(page) > 0 {
+		more = result.Ops[0].More
+		if len(page) > 0 {
 			c.span.Start, err = page[len(page)-1].Key+"\x00", visit(page)
 		}
 	}

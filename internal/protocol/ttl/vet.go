@@ -94,7 +94,8 @@ func vet(s Store, ids []int64, allowed keys.Set, wanted func(keys.Span) bool, vi
 		}
 		var rest []keys.Span
 		for _, id := range some {
-			if c.vague = append(c.vague, unchangedSince(hashedRows(id), rev)); long[0] {
+			c.vague = append(c.vague, unchangedSince(hashedRows(id), rev))
+			if long[0] {
 				rest = append(rest, hashedRows(id))
 			}
 			for i, names := range compared {
@@ -145,7 +146,8 @@ func namesOutside(allowed keys.Set) keys.Set {
 		if len(span.Start) > maxNameBytes {
 			span.Start = keys.Prefix(span.Start[:maxNameBytes]).End
 		}
-		if span.End = span.End[:min(len(span.End), maxNameBytes)]; !span.Empty() {
+		span.End = span.End[:min(len(span.End), maxNameBytes)]
+		if !span.Empty() {
 			inside = append(inside, span)
 		}
 	}

@@ -94,7 +94,8 @@ func ReadWriterLists(s Store, ids []int64) (WriterLists, error) {
 				continue
 			}
 			rights := row.Key[len(writerListOf(ids[i]).Start):]
-			if c.created[rights], c.modified = row.Created, max(c.modified, row.Modified); rights != listHead {
+			c.created[rights], c.modified = row.Created, max(c.modified, row.Modified)
+			if rights != listHead {
 				c.writers = append(c.writers, m.writers...)
 			}
 		}

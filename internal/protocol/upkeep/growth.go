@@ -104,7 +104,8 @@ func interleaved(trail []string) bool {
 // part returns the growth of one half of a split, given which keys are in the other. A load may go on in either.
 func (g *Growth) part(elsewhere func(key string) bool) Growth {
 	part := *g
-	if part.trail = slices.DeleteFunc(slices.Clone(g.trail), elsewhere); len(part.trail) == 0 {
+	part.trail = slices.DeleteFunc(slices.Clone(g.trail), elsewhere)
+	if len(part.trail) == 0 {
 		return Growth{rate: g.Rate()}
 	}
 	return part

@@ -74,7 +74,8 @@ func (s *Size) Applied(e *replica.Entry, locks int) (save bool) {
 	if !slices.ContainsFunc(e.Footprint.All, func(span keys.Span) bool { return !span.IsPoint() }) {
 		return false
 	}
-	if s.scans++; s.scans >= max(scansPerSave, locks/2) {
+	s.scans++
+	if s.scans >= max(scansPerSave, locks/2) {
 		s.scans = 0
 	}
 	return s.scans == 0

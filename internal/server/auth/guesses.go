@@ -100,10 +100,12 @@ func (l *logins) verify(ctx context.Context, from net.Addr, a *account, password
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.makeRoom()
-		if l.verdicts[given] = right; !right {
+		l.verdicts[given] = right
+		if !right {
 			return ErrWrongPassword
 		}
-		if l.solved[salt] = true; from != nil {
+		l.solved[salt] = true
+		if from != nil {
 			l.known[caller] = given
 		}
 		return nil
@@ -115,7 +117,8 @@ func (l *logins) chargeGuess(user string, began time.Time, suspect bool) time.Du
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	owed := max(l.paidUp[user].Sub(began), 0) + slowGuess
-	if l.paidUp[user] = began.Add(owed); suspect {
+	l.paidUp[user] = began.Add(owed)
+	if suspect {
 		return slowGuess
 	}
 	return max(owed-spareGuesses*slowGuess, quickGuess)
@@ -140,7 +143,8 @@ func (l *logins) knows(caller contender, given digest) bool {
 // makeRoom forgets the wrong passwords first.
 func (l *logins) makeRoom() {
 	if len(l.verdicts) >= 2*maxProven {
-		if maps.DeleteFunc(l.verdicts, func(_ digest, right bool) bool { return !right }); len(l.verdicts) >= maxProven {
+		maps.DeleteFunc(l.verdicts, func(_ digest, right bool) bool { return !right })
+		if len(l.verdicts) >= maxProven {
 			clear(l.verdicts)
 			clear(l.solved)
 		}
@@ -161,7 +165,8 @@ func (l *logins) inTurn(ctx context.Context, from net.Addr, user string, work fu
 	if from != nil {
 		host, _, _ := net.SplitHostPort(from.String())
 		contenders = []contender{{connection: from.String()}, {host: "@" + host, user: user}, {user: user}}
-		if suspect = l.isSuspect(from.String()); suspect {
+		suspect = l.isSuspect(from.String())
+		if suspect {
 			contenders = slices.Insert(contenders, 1, contender{host: "?" + host, user: user}, contender{host: "!" + host})
 		}
 		defer func() { l.noteOutcome(from.String(), err) }()

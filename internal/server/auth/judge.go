@@ -263,7 +263,8 @@ func (a *account) check(access Access, span keys.Span) error {
 		before := from
 		for _, set := range a.may[access] {
 			if i := sort.Search(len(set), func(i int) bool { return set[i].End > from }); i < len(set) && set[i].Start <= from {
-				if from = set[i].End; from >= span.End {
+				from = set[i].End
+				if from >= span.End {
 					return nil
 				}
 			}

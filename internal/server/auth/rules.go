@@ -195,7 +195,8 @@ func (r *Rules) editUser(name string, edit func(*User) error) error {
 func SetPassword(name string, hash []byte) Edit {
 	return func(r *Rules) (bool, error) {
 		return true, r.editUser(name, func(user *User) error {
-			if user.secret = rand.Text(); !user.NoPassword {
+			user.secret = rand.Text()
+			if !user.NoPassword {
 				user.Hash = hash
 			}
 			return nil

@@ -80,7 +80,8 @@ func (g *Guard) keepListed(ctx context.Context) {
 		if !g.tokens.unlisted.Swap(false) && time.Since(written) < listEvery {
 			continue
 		}
-		if written = time.Now(); g.writeList(ctx, g.tokens.list()) != nil {
+		written = time.Now()
+		if g.writeList(ctx, g.tokens.list()) != nil {
 			g.tokens.unlisted.Store(true)
 		}
 	}

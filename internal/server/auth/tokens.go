@@ -149,7 +149,8 @@ func (t *tokens) sighting(token string) *sighting {
 func (t *tokens) remember(token string, a *account, age time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.added++; t.added == maxTokens/4 {
+	t.added++
+	if t.added == maxTokens/4 {
 		t.sweep()
 	}
 	_, rest, _ := strings.Cut(token, ".")
@@ -176,7 +177,8 @@ func (t *tokens) sweep() {
 		}
 	}
 	const kept = maxTokens - maxTokens/4
-	if t.added = 0; len(all) <= kept {
+	t.added = 0
+	if len(all) <= kept {
 		return
 	}
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.seen, a.seen) })

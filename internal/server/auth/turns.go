@@ -42,7 +42,8 @@ func (t *turns[K]) count(key K, users int) *queue {
 		q = &queue{held: make(chan struct{}, 1)}
 		t.queues[key] = q
 	}
-	if q.users += users; q.users == 0 {
+	q.users += users
+	if q.users == 0 {
 		delete(t.queues, key)
 	}
 	return q

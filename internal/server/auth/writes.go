@@ -82,7 +82,8 @@ func (write *Pending) Begin(g *Guard, caller func() Caller) {
 	w := &g.writes
 	write.guard, write.known = g, w.latest.Load()
 	if !g.lease.Load().Enabled {
-		if w.open.Add(1); !g.lease.Load().Enabled {
+		w.open.Add(1)
+		if !g.lease.Load().Enabled {
 			return
 		}
 		w.open.Add(-1)
@@ -142,7 +143,8 @@ func (g *Guard) Extend(rules uint64, stamp kv.Revision) bool {
 
 // End follows a write that has been applied, or never will be.
 func (write *Pending) End() {
-	if write.ended.Store(true); write.guard == nil {
+	write.ended.Store(true)
+	if write.guard == nil {
 		return
 	}
 	w := &write.guard.writes
@@ -155,7 +157,8 @@ func (write *Pending) End() {
 
 // Abandon follows a write whose outcome is unknown.
 func (write *Pending) Abandon() {
-	if write.ended.Store(true); write.guard == nil {
+	write.ended.Store(true)
+	if write.guard == nil {
 		return
 	}
 	w := &write.guard.writes
@@ -197,7 +200,8 @@ func (w *writes) inherit(asOf kv.Revision, x *index) {
 // abandon takes over one of a tally's writes. It needs the lock.
 func (w *writes) abandon(t *tally, until kv.Revision) {
 	earlier, counted := w.abandoned[t]
-	if w.abandoned[t] = max(earlier, until); counted {
+	w.abandoned[t] = max(earlier, until)
+	if counted {
 		w.uncount(t)
 	}
 }

@@ -21,7 +21,8 @@ import (
 // rules returns the users and roles, or nil if there are none. While the system group is down they are a node's copy.
 func (c *cluster) rules(ctx context.Context, systemDown bool) (rules *auth.Rules, err error) {
 	err = c.call(ctx, func(ctx context.Context, n node) error {
-		if rules = new(auth.Rules); systemDown {
+		rules = new(auth.Rules)
+		if systemDown {
 			return n.admin.Get(ctx, "/api/auth?leased", rules)
 		}
 		err := n.admin.Get(ctx, "/api/auth", rules)
@@ -131,7 +132,8 @@ func (s *settings) addRules(step *admin.RulesStep, prefix []byte, saved, own *au
 			delete(step.Add.Roles, role)
 		}
 	}
-	if s.note.Rules = slices.Sorted(maps.Keys(noted)); !step.Add.Empty() || len(step.Users)+len(step.Roles) > 0 {
+	s.note.Rules = slices.Sorted(maps.Keys(noted))
+	if !step.Add.Empty() || len(step.Users)+len(step.Roles) > 0 {
 		s.rules = step
 	}
 	return own.CheckImport(&step.Add)

@@ -29,7 +29,8 @@ func (d destination) between(ctx context.Context, parent, nearest, later *Stored
 		s.ttls = knownTTLs{between: true, later: slices.Concat(nearest.Leases, later.Leases)}
 	}
 	_, exact := later.History[policyTable]
-	if s.Policies = nearest.Policies; exact {
+	s.Policies = nearest.Policies
+	if exact {
 		if s.Policies, err = d.policiesAt(ctx, later, parent.Policies, revision); err != nil {
 			return s, err
 		}
@@ -83,7 +84,8 @@ func (s *Summary) confine(later []admin.Policy, exact bool) error {
 		switch {
 		case len(next) == 0, len(sites) > 0 && len(both) == len(sites):
 		case len(both) == len(next):
-			if sites = next; len(after.Get(prefix).Sites) > 0 {
+			sites = next
+			if len(after.Get(prefix).Sites) > 0 {
 				p = policyOf(later, quoted)
 			}
 		case !exact && len(both) >= (policy.Policy{Survive: policy.SurviveSite}).Need(nil).Sites:

@@ -193,13 +193,15 @@ func (e export) amid(large kv.Revision) *export {
 // difference finds the changes at revision After+1 by comparing a piece of the keys before it with the same keys after it.
 func (e export) difference(ctx context.Context, n local, span keys.Span) (p page, rest *export, err error) {
 	left, err := e.Amid.Span()
-	if left = left.Intersect(span); err != nil || left.Empty() {
+	left = left.Intersect(span)
+	if err != nil || left.Empty() {
 		return nil, nil, errBadRange
 	}
 	var sides [2]page
 	span = left
 	for i := range sides {
-		if sides[i], rest, err = (export{Revision: e.After + kv.Revision(i)}).snapshot(ctx, n, span); rest != nil {
+		sides[i], rest, err = (export{Revision: e.After + kv.Revision(i)}).snapshot(ctx, n, span)
+		if rest != nil {
 			span.End, err = rest.Start.Stored()
 		}
 		if err != nil {
@@ -217,11 +219,13 @@ func (e export) difference(ctx context.Context, n local, span keys.Span) (p page
 		if len(after) > 0 && (old.key == nil || bytes.Equal(after[0].key, old.key)) {
 			r, after, ch.deleted = after[0], after[1:], false
 		}
-		if r.change = ch; ch.deleted || r.modified != old.modified {
+		r.change = ch
+		if ch.deleted || r.modified != old.modified {
 			p = append(p, r)
 		}
 	}
-	if left.Start = span.End; left.Empty() {
+	left.Start = span.End
+	if left.Empty() {
 		e.After, e.Amid = e.After+1, nil
 	} else {
 		e.Amid = new(rangeOf(left))

@@ -80,7 +80,8 @@ func (c *cluster) step(ctx context.Context, cl *claim, step admin.RestoreStep) (
 
 func (n node) step(ctx context.Context, cl *claim, step admin.RestoreStep) (answer admin.RestoreAnswer, err error) {
 	step.Claim = admin.Claim{Note: cl.note, Value: cl.value}
-	if err = n.admin.Exchange(ctx, "/api/restore", step, &answer); answer.Displaced {
+	err = n.admin.Exchange(ctx, "/api/restore", step, &answer)
+	if answer.Displaced {
 		err = errDisplaced
 	}
 	return answer, err

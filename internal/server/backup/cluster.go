@@ -126,7 +126,8 @@ func (c *cluster) introduce(ctx context.Context, way admin.Client) (members []ad
 	if err := way.Get(ctx, "/api/status", &status); err != nil {
 		return nil, err
 	}
-	if c.status = status; !status.Serving {
+	c.status = status
+	if !status.Serving {
 		return nil, admin.Unavailable(fmt.Sprintf("%s: %s; give another --admin, or see `shapeshift groups` for what is down",
 			status.Name, status.Problem))
 	}
@@ -169,7 +170,8 @@ func (c *cluster) call(ctx context.Context, request func(context.Context, node) 
 				return err
 			}
 		case errors.As(err, new(admin.OtherCluster)):
-			if foreign[at] = err; len(foreign) == len(c.nodes) || time.Since(began) > callTimeout {
+			foreign[at] = err
+			if len(foreign) == len(c.nodes) || time.Since(began) > callTimeout {
 				return misled(err)
 			}
 		case errors.Is(err, rpctypes.ErrGRPCNoSpace):

@@ -83,7 +83,8 @@ func (e export) page(ctx context.Context, n local, span keys.Span) (data []byte,
 		read = e.changes
 	}
 	p, rest, err := read(ctx, n, span)
-	if size.add(p); err == nil && len(p) > 0 {
+	size.add(p)
+	if err == nil && len(p) > 0 {
 		data = codec.Append(make([]byte, 0, int(size.Bytes)+16*len(p)), &p)
 	}
 	return data, size, rest, err

@@ -53,7 +53,8 @@ func (e export) edits(ctx context.Context, n local, span keys.Span) (data []byte
 	if e.Table == rulesTable && e.After != 0 {
 		return e.editsOfRules(ctx, n)
 	}
-	if span = span.Intersect(ttl.Rows()); e.Table == policyTable {
+	span = span.Intersect(ttl.Rows())
+	if e.Table == policyTable {
 		span = registry.PolicyRecords()
 	}
 	if span.Empty() || e.After == 0 {
@@ -132,7 +133,8 @@ func (v view) exportHistory(ctx context.Context, d destination, s *Stored, sites
 	var leases []keys.Span
 	for _, g := range v.groups {
 		span, err := admin.Range{Start: g.Start, End: g.End}.Span()
-		if span = span.Intersect(ttl.Rows()); err == nil && !g.System && !span.Empty() {
+		span = span.Intersect(ttl.Rows())
+		if err == nil && !g.System && !span.Empty() {
 			leases = append(leases, span)
 		}
 	}
@@ -161,7 +163,8 @@ func (v view) exportHistory(ctx context.Context, d destination, s *Stored, sites
 				if err != nil || part.Empty() { // an incremental backup fails if any keys are left out
 					return err
 				}
-				if next = o.Exported.Rest; o.Exported.Piece.Name != "" {
+				next = o.Exported.Rest
+				if o.Exported.Piece.Name != "" {
 					mu.Lock()
 					pieces = append(pieces, o.Exported.Piece)
 					mu.Unlock()
@@ -219,7 +222,8 @@ func (d destination) leasesAt(ctx context.Context, s *Stored, earlier []ttl.Save
 		alive[lease.ID] = lease
 	}
 	err := d.replay(ctx, s, leaseTable, revision, func(e edit) {
-		if alive[e.Lease.ID] = *e.Lease; e.Lease.TTL == 0 {
+		alive[e.Lease.ID] = *e.Lease
+		if e.Lease.TTL == 0 {
 			delete(alive, e.Lease.ID)
 		}
 	})
@@ -271,7 +275,8 @@ func (s *Summary) ttlOf(id int64) int64 {
 	if known.between {
 		guess, effect = ttl.MaxTTL, "its keys stay until you run `etcdctl lease revoke`"
 	}
-	if known.byID[id], known.guesses = guess, known.guesses+1; known.guesses <= maxGuessesShown {
+	known.byID[id], known.guesses = guess, known.guesses+1
+	if known.guesses <= maxGuessesShown {
 		s.Doubts = append(s.Doubts, fmt.Sprintf("no backup has the TTL of lease %016x, so %s", id, effect))
 	} else if known.guesses == maxGuessesShown+1 {
 		s.Doubts = append(s.Doubts, fmt.Sprintf("so it is with more leases, each of which has a TTL of %d s", guess))

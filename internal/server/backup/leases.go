@@ -37,7 +37,8 @@ func (r *reach) leases(ctx context.Context, revision int64) (all []ttl.Saved, er
 		if errors.Is(err, errOmitted) {
 			return all, nil
 		}
-		if all = append(all, page...); err != nil || len(page) < admin.LeasePage {
+		all = append(all, page...)
+		if err != nil || len(page) < admin.LeasePage {
 			return all, err
 		}
 	}
@@ -65,7 +66,8 @@ func (r *restore) chooseLeases() {
 func (r *restore) discardLeases(ctx context.Context) error {
 	for step := (admin.DiscardStep{}); ; {
 		answer, err := r.cluster.step(ctx, r.claim, admin.RestoreStep{Discard: &step})
-		if step.After = answer.Next; err != nil || step.After == 0 {
+		step.After = answer.Next
+		if err != nil || step.After == 0 {
 			return err
 		}
 	}

@@ -55,7 +55,8 @@ func (d destination) choose(all []Listed, m Moment) (chosen Listed, revision int
 	}
 	cluster := ""
 	for _, l := range covering {
-		if cluster = cmp.Or(cluster, l.Cluster); l.Cluster != "" && l.Cluster != cluster {
+		cluster = cmp.Or(cluster, l.Cluster)
+		if l.Cluster != "" && l.Cluster != cluster {
 			return chosen, 0, fmt.Errorf("%v has backups of several clusters; give --as-of an ID from `shapeshift backups`", d.at)
 		}
 	}

@@ -44,7 +44,8 @@ type endings struct {
 
 func (e endings) find(ctx context.Context, n local) (outcome, error) {
 	span, err := e.Span()
-	if span = span.Intersect(ttl.Tombstones()); err != nil || span.Empty() || e.Revision <= 0 {
+	span = span.Intersect(ttl.Tombstones())
+	if err != nil || span.Empty() || e.Revision <= 0 {
 		return outcome{}, errBadRange
 	}
 	found := make(tombstones)
@@ -81,7 +82,8 @@ func (v view) tombstones(ctx context.Context, after kv.Revision, revision int64)
 	v.spans = []keys.Span{ttl.Tombstones()}
 	err := v.eachSpan(ctx, func(ctx context.Context, n node, part keys.Span) error {
 		o, err := n.inquire(ctx, task{Endings: &endings{rangeOf(part), after, kv.Revision(revision)}})
-		if found.add(o.Tombstones, revision); o.Compacted {
+		found.add(o.Tombstones, revision)
+		if o.Compacted {
 			return rpctypes.ErrGRPCCompacted
 		}
 		return err

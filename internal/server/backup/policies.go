@@ -195,7 +195,8 @@ func (s *settings) around(set, takenBack, found policy.Table) (steps policy.Tabl
 			continue
 		}
 		meanwhile := policy.Policy{Prefix: p.Prefix, Sites: p.Sites, Survive: found.For(keys.User(p.Prefix)).Survive, Copies: p.Copies}
-		if s.note.add(meanwhile, before); !slices.ContainsFunc(set, func(q policy.Policy) bool { return q.Prefix == p.Prefix }) {
+		s.note.add(meanwhile, before)
+		if !slices.ContainsFunc(set, func(q policy.Policy) bool { return q.Prefix == p.Prefix }) {
 			last = append(last, before)
 		}
 		steps = append(steps, meanwhile)

@@ -65,9 +65,11 @@ func (s selection) contentsOf(last page) (c contents) {
 				c.LargestPut, c.LargestKey = size, slices.Clone(r.key)
 			}
 		}
-		if block = append(append(block, r.key...), r.value...); len(block) >= storeBlockBytes || i == len(p)-1 {
+		block = append(append(block, r.key...), r.value...)
+		if len(block) >= storeBlockBytes || i == len(p)-1 {
 			for part := range slices.Chunk(block, 2*storeBlockBytes) {
-				if passed += int64(len(part)); sampled*sampleOneIn < passed {
+				passed += int64(len(part))
+				if sampled*sampleOneIn < passed {
 					compressed, _ = minlz.Encode(compressed[:cap(compressed)], part, minlz.LevelFastest) // which fails only on megabytes
 					sampled, sampledTo = sampled+int64(len(part)), sampledTo+int64(len(compressed))
 				}

@@ -364,7 +364,8 @@ func (c *cluster) count(ctx context.Context, within keys.Span, most int64) (int6
 	}
 	var found atomic.Int64
 	err = forEach(ctx, spans, min(probes, readers*len(c.nodes)), func(ctx context.Context, s keys.Span) error {
-		if s = s.Intersect(within); s.Empty() {
+		s = s.Intersect(within)
+		if s.Empty() {
 			return nil
 		}
 		key, end := bounds(s)

@@ -81,7 +81,8 @@ func (v view) raiseToLeases(ctx context.Context, m *Manifest) error {
 // probe is a node's part in that.
 func (n local) probe(ctx context.Context, rows admin.Range) (kv.Revision, error) {
 	span, err := rows.Span()
-	if span = span.Intersect(ttl.Rows()); err != nil || span.Empty() {
+	span = span.Intersect(ttl.Rows())
+	if err != nil || span.Empty() {
 		return 0, errBadRange
 	}
 	return n.newest(ctx, span)

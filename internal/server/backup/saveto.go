@@ -171,7 +171,8 @@ func (v view) export(ctx context.Context, d destination, s *Stored, after int64,
 			if err != nil || part.Empty() {
 				return err
 			}
-			if out.Piece.Round = round; out.Piece.Name != "" {
+			out.Piece.Round = round
+			if out.Piece.Name != "" {
 				mu.Lock()
 				s.Pieces, s.Size = append(s.Pieces, out.Piece), s.plus(out.Size)
 				progress("saving", s.Size, v.total)

@@ -97,7 +97,8 @@ func (c *chainSource) parts() (parts [][]int) {
 		} else if size >= mergeBytes {
 			parts, size = append(parts, nil), 0
 		}
-		if end, parts[len(parts)-1] = max(end, p.span.End), append(parts[len(parts)-1], nth); !p.full {
+		end, parts[len(parts)-1] = max(end, p.span.End), append(parts[len(parts)-1], nth)
+		if !p.full {
 			size += p.Piece.Length
 		}
 	}
@@ -122,7 +123,8 @@ func (c *chainSource) check(ctx context.Context, found func(int, contents)) erro
 			err := c.read(ctx, some, func(nth int, o outcome) {
 				mu.Lock()
 				defer mu.Unlock()
-				if m.add(nth, o.Digests, full); !full {
+				m.add(nth, o.Digests, full)
+				if !full {
 					changes[nth] = o.Contents
 				} else if m.superseded[nth] == nil {
 					found(nth, o.Contents)

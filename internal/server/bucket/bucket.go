@@ -53,7 +53,8 @@ func Parse(text string, access S3) (Location, error) {
 	case strings.ContainsAny(rest, "@?#"): // which may hold a secret, and so is not repeated
 		return Location{}, errors.New("give only s3://BUCKET/PATH, with the credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	if rest = strings.TrimRight(rest, "/"); path.Clean("/"+rest) != "/"+rest {
+	rest = strings.TrimRight(rest, "/")
+	if path.Clean("/"+rest) != "/"+rest {
 		return Location{}, errors.New("give s3://BUCKET/PATH, with no part that is empty or only dots")
 	}
 	l := Location{Path: rest, S3: &access}

@@ -190,7 +190,8 @@ func combine(span keys.Span, led, known []wire.GroupStatus) []Group {
 			g.Leader = 0
 		}
 		for _, part := range gaps.Within(g.Descriptor.Span) {
-			if g.Descriptor.Span = part; part.Overlaps(span) {
+			g.Descriptor.Span = part
+			if part.Overlaps(span) {
 				groups = append(groups, Group{GroupStatus: g, Down: isDown(g)})
 			}
 		}

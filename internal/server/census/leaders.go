@@ -100,7 +100,8 @@ func cover(ctx context.Context, inspect inspector, span keys.Span, hints []strin
 		}
 		err := round.Wait()
 		answers = slices.DeleteFunc(answers, func(g wire.GroupStatus) bool { return g.Descriptor.Span.Empty() })
-		if found = latest(append(found, answers...)); err != nil {
+		found = latest(append(found, answers...))
+		if err != nil {
 			return found, err
 		}
 	}

@@ -142,7 +142,8 @@ func (n Node) call(ctx context.Context, m membership.Member, q question) (all []
 		if err := codec.Unmarshal(response, &r); err != nil {
 			return nil, err
 		}
-		if all = append(all, r.Replicas...); r.Rest <= q.Span.Start {
+		all = append(all, r.Replicas...)
+		if r.Rest <= q.Span.Start {
 			return all, nil
 		}
 		q.Span.Start = r.Rest
@@ -219,7 +220,8 @@ func (q *question) answer(read reader) (r report, err error) {
 				r.Rest = replica.Descriptor.Span.Start
 				return r, nil
 			}
-			if r.Replicas = append(r.Replicas, replica); q.Paged {
+			r.Replicas = append(r.Replicas, replica)
+			if q.Paged {
 				size += len(codec.Marshal(&replica))
 			}
 		}

@@ -136,7 +136,8 @@ func (t *tally) add(r Request, weight float64) {
 	for subject, load := range byKey {
 		t.keys.add(subject, load, weight)
 	}
-	if t.notes += max(len(byKey), 1); t.notes >= notesPerStride && t.halvings.Load() < 32 {
+	t.notes += max(len(byKey), 1)
+	if t.notes >= notesPerStride && t.halvings.Load() < 32 {
 		t.notes = 0
 		t.halvings.Add(1)
 	}

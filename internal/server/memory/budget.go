@@ -100,7 +100,8 @@ func (b *Budget) Charge(ctx context.Context, size int) (*Allocation, bool) {
 	if b.takeAny(h) {
 		return h, true
 	}
-	if b.evictFor(h, time.Now()); b.takeAny(h) {
+	b.evictFor(h, time.Now())
+	if b.takeAny(h) {
 		return h, true
 	}
 	return nil, false

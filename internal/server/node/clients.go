@@ -72,7 +72,8 @@ func (l *incarnation) serveClients(running *loop.Loop, listener net.Listener) cl
 	gateway := etcdapi.NewGateway(store, options, l.Logger)
 	options.Web = gateway.Handler
 	options.Prepare = func(c net.Conn) net.Conn {
-		if c = secure(c); c == nil {
+		c = secure(c)
+		if c == nil {
 			return nil
 		}
 		return gateway.Divert(c)

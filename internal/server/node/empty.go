@@ -59,11 +59,13 @@ type diskWanted struct {
 func (w *diskWanted) note(why string, now time.Time) (due bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.calledAt = now; why == "" {
+	w.calledAt = now
+	if why == "" {
 		return false
 	}
 	w.why, w.at = why, now
-	if due = now.Sub(w.loggedAt) >= waitReminderEvery; due {
+	due = now.Sub(w.loggedAt) >= waitReminderEvery
+	if due {
 		w.loggedAt = now
 	}
 	return due

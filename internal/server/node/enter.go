@@ -92,7 +92,8 @@ func (e *entrance) enter(ctx context.Context) (*membership.View, error) {
 	case identity.ID == 0:
 		return e.awaitCluster(ctx)
 	case len(fellows) == 0:
-		if given = e.newcomer.Others(ctx, e.caller(aboutFounding), given); len(given) == 0 {
+		given = e.newcomer.Others(ctx, e.caller(aboutFounding), given)
+		if len(given) == 0 {
 			given = e.awaitKnock(ctx)
 		}
 	}
@@ -307,7 +308,8 @@ func (e *entrance) join(ctx context.Context, former datadir.Identity, addresses 
 	if err != nil {
 		return nil, err
 	}
-	if e.joined = true; e.hasOldDisk(former.Cluster, former.ID) {
+	e.joined = true
+	if e.hasOldDisk(former.Cluster, former.ID) {
 		e.foundOld.Store(uint64(former.ID))
 	}
 	return admission.Membership, e.begin(admission, (*mvcc.Store).Flush)

@@ -163,7 +163,8 @@ func (l *incarnation) initialize(ctx context.Context, request admin.InitRequest)
 func expectedSites(listed []plan.Site, nodes []membership.Member) (expected []plan.Site) {
 	counts := make(map[plan.Site]int)
 	for _, m := range nodes {
-		if counts[m.Site]++; counts[m.Site] <= 3 {
+		counts[m.Site]++
+		if counts[m.Site] <= 3 {
 			expected = append(expected, m.Site)
 		}
 	}

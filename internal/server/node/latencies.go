@@ -33,7 +33,8 @@ func (l *latencies) Collect(to chan<- prometheus.Metric) {
 	for op, name := range operationNames {
 		total, below := uint64(0), make(map[float64]uint64, latencyBuckets)
 		for i := range l[op].counts {
-			if total += l[op].counts[i].Load(); i < latencyBuckets {
+			total += l[op].counts[i].Load()
+			if i < latencyBuckets {
 				below[(firstBucket << i).Seconds()] = total
 			}
 		}

@@ -156,7 +156,8 @@ func (c *clientPort) numbers() []uint16 { return membership.Ports(c.addresses())
 
 // Accept implements net.Listener, as do Close and Addr.
 func (c *clientPort) Accept() (net.Conn, error) {
-	if <-c.settled; c.bound == nil {
+	<-c.settled
+	if c.bound == nil {
 		return nil, net.ErrClosed
 	}
 	return c.bound.Accept()

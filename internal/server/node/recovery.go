@@ -94,7 +94,8 @@ func (l *incarnation) assist(ctx context.Context, request *recovery.Request) (*r
 	if report != nil {
 		report.Origin, report.Ports = origin, l.port.Load().numbers()
 		changes, kept := l.services.guard.Changes()
-		if report.RuleChanges, report.RulesLost = changes, !kept; request.WantRules {
+		report.RuleChanges, report.RulesLost = changes, !kept
+		if request.WantRules {
 			report.Rules, err = l.services.guard.Copy()
 		}
 	}

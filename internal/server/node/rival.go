@@ -96,7 +96,8 @@ func (r *rivals) calledBy(call transport.Refusal, ours *membership.View) {
 
 // recall must end before the node serves. A restart alone does not end its refusal.
 func (r *rivals) recall(ctx context.Context, ours *membership.View) {
-	if r.seek(ctx, r.notes.notedRivalPeers(), ours); r.err() == nil && ctx.Err() == nil {
+	r.seek(ctx, r.notes.notedRivalPeers(), ours)
+	if r.err() == nil && ctx.Err() == nil {
 		r.notes.noteRival(0, nil)
 	}
 }

@@ -101,7 +101,8 @@ func (g spaceGauge) report(running *loop.Loop) {
 	space, behind := g.space(), g.store.Behind()
 	// The only error is that the loop has stopped.
 	_ = running.Do(context.Background(), func(h *host.Host, done func(error)) {
-		if h.SetStoreBehind(behind); space.Total > 0 {
+		h.SetStoreBehind(behind)
+		if space.Total > 0 {
 			h.SetSpace(space)
 		}
 		done(nil)

@@ -76,7 +76,8 @@ func (p *slotPicker) pick(ctx context.Context, g Registry) (clock.Slot, kv.Compa
 	for _, m := range g.Node.Membership().Members {
 		given[m.Slot] = given[m.Slot] || m.Standing != membership.Removed
 	}
-	if p.free = slices.DeleteFunc(p.free, func(slot clock.Slot) bool { return given[slot] }); len(p.free) == 0 {
+	p.free = slices.DeleteFunc(p.free, func(slot clock.Slot) bool { return given[slot] })
+	if len(p.free) == 0 {
 		if err := p.read(ctx, g); err != nil {
 			return 0, kv.Compare{}, err
 		}

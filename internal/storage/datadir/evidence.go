@@ -22,7 +22,8 @@ const (
 func (d *Dir) KeepEvidence(name string, write func(io.Writer) error) (path string, err error) {
 	d.evidence.Lock()
 	defer d.evidence.Unlock()
-	if path = d.at(evidenceName, name); d.exists(path) {
+	path = d.at(evidenceName, name)
+	if d.exists(path) {
 		return path, nil
 	}
 	if err := durable.MkdirAll(d.files, d.at(evidenceName)); err != nil {
@@ -109,7 +110,8 @@ type boundedWriter struct {
 }
 
 func (w *boundedWriter) Write(data []byte) (int, error) {
-	if w.room -= int64(len(data)); w.room < 0 {
+	w.room -= int64(len(data))
+	if w.room < 0 {
 		return 0, fmt.Errorf("no room for %s; move the files beside it, or free some of the disk", w.file.Name())
 	}
 	return w.file.Write(data)

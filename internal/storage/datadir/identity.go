@@ -41,7 +41,8 @@ func (id Identity) Origin() membership.Origin {
 
 // SetOrigin changes that.
 func (id *Identity) SetOrigin(o membership.Origin) {
-	if id.Cluster, id.Refounded = o.Cluster, nil; len(o.Founders) > 0 {
+	id.Cluster, id.Refounded = o.Cluster, nil
+	if len(o.Founders) > 0 {
 		id.Refounded = &o
 	}
 }

@@ -34,7 +34,8 @@ func mountPointIn(table, id string) string {
 		}
 		// systemd binds a service's directory onto itself, which says nothing of the volume that it is on.
 		root, point := fields[3], fields[4]
-		if point = strings.TrimSuffix(point, root); point == "" {
+		point = strings.TrimSuffix(point, root)
+		if point == "" {
 			return "/"
 		}
 		return point
