@@ -59,6 +59,14 @@ groups:
           summary: "{{ $value }} groups serve, but have too few voters or cannot safely change them. `shapeshift groups` names what they wait for."
           runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#something-is-waiting
 
+      - alert: CopiesMissing
+        expr: sum by (reason) (shapeshift_missing_copies{reason=~"no-room|unplaced"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} copies cannot be made ({{ $labels.reason }}). `shapeshift groups` names their nodes."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-copy-is-missing
+
       - alert: RowDamaged
         expr: increase(shapeshift_damaged_reads_total[1h]) > 0
         labels: {severity: page}

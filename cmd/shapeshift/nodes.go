@@ -48,7 +48,7 @@ func (c *copying) ended(nodes []admin.Node, now time.Time) bool {
 	left, known := admin.LeftToCopy(nodes)
 	switch {
 	case !known:
-		fmt.Fprintln(c.out, "the groups cannot be listed; see `shapeshift groups`")
+		fmt.Fprintln(c.out, "some groups are down, or cannot be listed; see `shapeshift groups`")
 		return false
 	case left.Replicas == 0:
 		return true

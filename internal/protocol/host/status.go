@@ -26,6 +26,7 @@ type Status struct {
 	Unchecked   bool         // it answers no client, until other nodes have checked its clock
 	SlowDisk    bool
 	FullDisk    bool
+	NoRoom      bool // for more replicas
 	Space       Space
 	Reading     kv.Revision // of the cluster time
 	Present     kv.Revision // the same, or a guess at the other nodes' if this one's may be behind
@@ -79,6 +80,7 @@ func (h *Host) Status() Status {
 		Requests: h.coordinator.Open(), LogBytes: n.Logs.Bytes(), Counts: Counts{Heartbeats: h.node.Heartbeater.Sent()}, SlowDisk: n.Peers.Disk(n.Self).Slow,
 		Partners: h.partners, FullDisk: n.Peers.Disk(n.Self).Full, Space: n.Peers.OwnDisk.Space(), Link: h.node.Controller.View().Link(),
 	}
+	s.NoRoom = n.Peers.Disk(n.Self).LowSpace
 	counts := h.shard.Counts()
 	s.Applied, s.Descriptors, s.Hashed = counts.Applied, h.announcer.Sent+counts.Descriptors, counts.Hashed
 	s.Events, s.Time = n.Events(), h.node.Heartbeater.Time.Status()

@@ -203,6 +203,7 @@ type GroupStatus struct {
 	Leader      plan.NodeID
 	Live        plan.Nodes // the replicas that the leader hears from, and knows to hold the data
 	Heard       plan.Nodes // all that it hears from
+	Roomless    plan.Nodes // those whose nodes take no more data, for want of disk space
 	Switching   bool       // the plan has not reached its goal
 	InForce     bool       // it has, or lacks only readers on nodes that are quarantined
 	Usage       Usage

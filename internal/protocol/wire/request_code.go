@@ -72,6 +72,7 @@ func (s *GroupStatus) Code(c *codec.Coder) {
 	codec.Optional(c, 81, &s.AllCordons)
 	codec.Struct(c, 180, &s.Unappliable)
 	codec.Struct(c, 185, &s.Lacking)
+	codec.Struct(c, 215, &s.Roomless)
 }
 
 // Code implements codec.Value.

@@ -124,6 +124,8 @@ type Group struct {
 	InDoubt []Range `json:"in_doubt,omitempty"`
 	// Restores has the unfinished ones that keep some of its keys closed.
 	Restores []Restore `json:"restores,omitempty"`
+	// Missing is the copies that it should have, and that its leader cannot count on.
+	Missing []MissingCopy `json:"missing_copies,omitempty"`
 	// Held is the keys that a recovery has left in doubt, until `shapeshift doubt accept`.
 	Held    []Range  `json:"held,omitempty"`
 	Waiting *Waiting `json:"waiting,omitempty"`
@@ -162,6 +164,8 @@ type Status struct {
 	Waiting  []WaitingReplicas `json:"waiting,omitempty"`
 	Version  ClusterVersion    `json:"cluster_version"`
 	Build
+	// NoRoom says that it takes no more replicas, for want of disk space.
+	NoRoom bool `json:"no_room,omitempty"`
 }
 
 // WaitingReplicas counts a node's replicas that are waiting for one and the same thing.
@@ -194,13 +198,15 @@ type Node struct {
 	RTT      float64     `json:"rtt_ms"`   // from the node asked
 	// Pledges is on, or why the node does not rely on its --clock-error. It is left out if the node has none.
 	Pledges string `json:"pledges,omitempty"`
-	// These count the system group too, and are left out if the groups cannot be listed.
+	// These count the system group too, and are left out if the groups cannot be listed. Replicas leaves out Incoming and NoRoom.
 	Replicas *int `json:"replicas,omitempty"`
 	Leaders  *int `json:"leaders,omitempty"`
 	// Incoming is the replicas that it is to have and has yet to be sent. Outgoing is those that it still has, though it is
 	// down, draining or removed.
 	Incoming Copies `json:"incoming,omitzero"`
 	Outgoing Copies `json:"outgoing,omitzero"`
+	// NoRoom is the replicas that it is to have, and has declined for want of disk space.
+	NoRoom Copies `json:"no_room,omitzero"`
 	// AwaitedBy is the groups that are down, and waiting for this node.
 	AwaitedBy []plan.GroupID `json:"awaited_by,omitempty"`
 	// DiffersIn is the groups in which its replica has differed from others, and has not agreed since.

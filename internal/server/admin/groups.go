@@ -34,10 +34,11 @@ func (s *server) groups(w http.ResponseWriter, r *http.Request) {
 			uninformed = s.Census(l).Uninformed(ctx)
 		}
 		found, err := s.Census(l).Groups(ctx, span)
-		groups := make([]Group, len(found))
+		groups, tally := make([]Group, len(found)), census.NewTally(l.Membership())
 		for i, g := range found {
 			groups[i] = describe(g.GroupStatus, l.Membership())
 			groups[i].Down, groups[i].InDoubt = g.Down, Ranges(g.InDoubt)
+			groups[i].Missing = describeMissing(tally, &g.GroupStatus, l.Membership())
 			groups[i].Uninformed = mayActUninformed(g.GroupStatus, uninformed)
 		}
 		return groups, err

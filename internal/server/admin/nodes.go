@@ -113,6 +113,7 @@ func (s *server) status(_ context.Context, l *loop.Loop) (Status, error) {
 	if err := s.Ready(); err != nil {
 		status.Serving, status.Problem = false, err.Error()
 	}
+	status.NoRoom = hosted.NoRoom
 	for _, b := range hosted.Blocked {
 		if b.Groups > 0 {
 			status.Waiting = append(status.Waiting, WaitingReplicas{*describeBlocker(b.Blocker, r), b.Groups, b.First})
@@ -169,10 +170,10 @@ func (s *server) nodes(ctx context.Context, l *loop.Loop) ([]Node, error) {
 	}
 	differsIn := differing(groups)
 	for i, n := range nodes {
-		nodes[i].Replicas, nodes[i].Leaders = new(replicas[n.ID]), new(leaders[n.ID])
+		nodes[i].Leaders = new(leaders[n.ID])
 		nodes[i].AwaitedBy, nodes[i].DiffersIn = awaitedBy[n.ID], differsIn[n.ID]
-		nodes[i].countCopies(groups)
 	}
+	countCopies(nodes, groups, r)
 	return nodes, nil
 }
 

@@ -145,7 +145,7 @@ func Handler(config Config) http.Handler {
 	// Probes and scrapers call a node by names that it cannot know, and can change nothing.
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", probe(config.Live))
-	mux.HandleFunc("GET /readyz", probe(config.Counts))
+	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
 	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(s.rootOnly(api)))))
 	return inTurns(mux)
@@ -177,6 +177,18 @@ func probe(check func() error) http.HandlerFunc {
 			return
 		}
 		fmt.Fprintln(w, "ok")
+	}
+}
+
+// readyz passes for a node that has no room for some replicas, since it serves their keys from other nodes. But it says so.
+func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
+	err := s.Counts()
+	probe(func() error { return err })(w, r)
+	if err != nil {
+		return
+	}
+	if l, err := s.Running(); err == nil && l.Status().NoRoom {
+		fmt.Fprintln(w, noRoom)
 	}
 }
 

@@ -96,7 +96,7 @@ func PrintGroups(w io.Writer, groups []Group) error {
 	if err := t.Flush(); err != nil {
 		return err
 	}
-	for _, line := range Troubles(groups) {
+	for _, line := range slices.Concat(Troubles(groups), missingCopies(groups)) {
 		fmt.Fprintf(w, "\n%s\n", line)
 	}
 	return nil
@@ -189,6 +189,9 @@ func PrintNodes(w io.Writer, nodes []Node) error {
 		if n.Incoming.Replicas > 0 {
 			fmt.Fprintf(w, "\nCOPYING to %s: %v to come.\n", n.Name, n.Incoming)
 		}
+		if n.NoRoom.Replicas > 0 {
+			fmt.Fprintf(w, "\nNO ROOM on %s for %v; give it more disk, or add a node to its site.\n", n.Name, n.NoRoom)
+		}
 		if len(n.DiffersIn) > 0 {
 			fmt.Fprintf(w, "\nDIFFERS: when last compared, %s did not agree with the other replicas of %s.\n",
 				n.Name, nameGroups(n.DiffersIn))
@@ -226,6 +229,9 @@ func PrintStatus(w io.Writer, s Status) error {
 	fmt.Fprintf(w, "%s (ID %d, site %s, cluster %s) %s\n", s.Name, s.ID, s.Site, s.Cluster, state)
 	fmt.Fprintf(w, "replicas %d, leaders %d, requests in flight %d, revision %d\n",
 		s.Replicas, s.Leaders, s.Requests, s.Revision)
+	if s.NoRoom {
+		fmt.Fprintln(w, noRoom)
+	}
 	for _, waiting := range s.Waiting {
 		fmt.Fprintf(w, "%s%s: %s\n", nameGroups([]plan.GroupID{waiting.First}), andMore(waiting.Replicas-1), waiting.Message)
 	}

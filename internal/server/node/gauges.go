@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
@@ -55,6 +57,7 @@ func (current gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	s.add("barred_data_set_aside", "Whether previous/ or evidence/ may have barred keys that this node cannot erase.", aside, nil)
 	s.host(running.Status(), running.Membership())
+	s.missingCopies(l.census(running))
 	s.link("in", running.Status().Link.In)
 	s.link("out", running.Status().Link.Out)
 	s.clocks(running.Status().Time)
@@ -79,6 +82,24 @@ func (s scrape) add(name, help string, value float64, labels prometheus.Labels) 
 	description := prometheus.NewDesc("shapeshift_"+name, help, nil, labels)
 	if metric, err := prometheus.NewConstMetric(description, kind, value); err == nil {
 		s <- metric
+	}
+}
+
+// missingCopies adds nothing if the loop is too busy to say.
+func (s scrape) missingCopies(n census.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	missing, err := n.OwnMissing(ctx)
+	if err != nil {
+		return
+	}
+	counts := map[census.Lack]int{}
+	for _, m := range missing {
+		counts[m.Why]++
+	}
+	for _, why := range census.Lacks {
+		s.add("missing_copies", "Copies that the groups which this node leads should have, and cannot count on.",
+			float64(counts[why]), prometheus.Labels{"reason": string(why)})
 	}
 }
 

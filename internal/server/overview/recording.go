@@ -64,7 +64,7 @@ func (r *recording) hear(now time.Time, g *NodeReport) {
 func (r *recording) advance(now time.Time, members []membership.Member) {
 	maps.DeleteFunc(r.sources, func(_ plan.NodeID, s *source) bool { return now.Sub(s.heard) > r.interval+grace })
 	view := r.latest
-	view.Sites, view.Protocols, view.Waiting = nil, map[string]int{}, 0
+	view.Sites, view.Protocols, view.Waiting, view.Missing = nil, map[string]int{}, 0, 0
 	var all, local flow
 	var leaderships []leadership
 	for i, m := range members {
@@ -80,6 +80,7 @@ func (r *recording) advance(now time.Time, members []membership.Member) {
 			site.Latencies = local.latencies()
 			site.include(s.NodeReport)
 			view.Waiting += s.Waiting
+			view.Missing += s.Missing
 			for _, g := range s.Groups {
 				leaderships = append(leaderships, leadership{g, m.Site})
 			}

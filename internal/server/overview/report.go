@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/internal/server/census"
 	"github.com/shapeshift-kv/shapeshift/internal/server/loop"
 )
 
@@ -25,6 +26,7 @@ type NodeReport struct {
 	At        time.Duration // by its own monotonic clock
 	Serving   bool
 	Waiting   int // its replicas that wait, because it is not safe to go on
+	Missing   int // the copies that the groups which it leads lack, and are not being sent
 	Latencies Totals
 	Trips     []Trip
 	Groups    []Group         // of users' keys, that it leads
@@ -58,6 +60,7 @@ func ReportNode(ctx context.Context, l *loop.Loop, meter *Meter, last time.Durat
 	for _, blocked := range status.Blocked {
 		g.Waiting += blocked.Groups
 	}
+	tally := census.NewTally(status.Membership)
 	for from := keys.Users.Start; from != ""; {
 		led, err := loop.Read(ctx, l, func(h *host.Host) (led []wire.GroupStatus) {
 			led, from = h.Led(from, replicasPerIteration)
@@ -70,6 +73,8 @@ func ReportNode(ctx context.Context, l *loop.Loop, meter *Meter, last time.Durat
 			if s.Blocker.Kind.Down() {
 				continue
 			}
+			missing, _ := tally.Missing(&s)
+			g.Missing += len(slices.DeleteFunc(missing, func(m census.MissingCopy) bool { return m.Why == census.Copying }))
 			d := s.Descriptor
 			g.Groups = append(g.Groups, Group{d.Span, d.Epoch, s.Plan.Goal.Protocol, s.Usage.LiveKeys, s.Latencies})
 		}
@@ -112,6 +117,7 @@ func (g *NodeReport) Code(c *codec.Coder) {
 	codec.Values(c, 6, &g.Trips)
 	codec.Values(c, 7, &g.Groups)
 	codec.Values(c, 8, &g.Switches)
+	codec.Int(c, 9, &g.Missing)
 }
 
 // Code implements codec.Value.

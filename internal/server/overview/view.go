@@ -14,8 +14,9 @@ type View struct {
 	Recording int64          `json:"recording"` // when it began, in milliseconds since 1970
 	Interval  float64        `json:"interval_s"`
 	Sites     []Site         `json:"sites"`
-	Protocols map[string]int `json:"protocols"` // how many groups have each
-	Waiting   int            `json:"waiting"`   // replicas, on the nodes heard from; /api/groups says for what
+	Protocols map[string]int `json:"protocols"`      // how many groups have each
+	Waiting   int            `json:"waiting"`        // replicas, on the nodes heard from; /api/groups says for what
+	Missing   int            `json:"missing_copies"` // likewise, but for those that are being sent
 	Bands     []Band         `json:"bands"`
 	Shifts    []Shift        `json:"shifts"` // oldest first, like Frames
 	Frames    []Frame        `json:"frames"`
