@@ -8,14 +8,20 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/prefetch"
 )
 
 const (
-	// The backlog is handed to Pebble in the background at so many rows or bytes, and by a writer itself at the most.
+	// The backlog is handed to Pebble in the background at backlogBytes, and by a writer itself at maxBacklogBytes.
 	// A reader may have to do it too, so it is kept to a few milliseconds of work.
-	backlogRows, backlogBytes, maxBacklogBytes = 1024, 1 << 20, 4 << 20
-	// smallBacklogBytes stands for all three in a small store.
-	smallBacklogBytes = 64 << 10
+	backlogBytes, maxBacklogBytes = 1 << 20, 4 << 20
+	// smallBacklogBytes stands for both in a small store.
+	smallBacklogBytes = 16 << 10
+	// A row counts as at least rowBytes. A value that is likely to stay in the log is only hashed, which is
+	// hashedPerCopied times quicker than to copy it to Pebble.
+	rowBytes, hashedPerCopied = 256, 4
 	// Fewer rows than this lie too far apart in a memtable to be worth sorting.
 	sortFrom = 128
 	// Nor are rows that come in rising runs of this many on average, as those of a bulk load do.
@@ -27,31 +33,40 @@ const (
 // applying an entry, so it is done off the loop. The store's own cache answers most reads meanwhile;
 // whoever goes to Pebble calls drain first, which keeps all writes in order.
 //
-// Rows go to Pebble in large batches, in key order, so that each search starts from the last one's place.
-// See journal/sorted-backlog.md.
+// A writer only lists its key and value, and copies neither. The rows are made when they go to Pebble, in large batches and
+// in key order, so that each search starts from the last one's place. See journal/sorted-backlog.md.
 type backlog struct {
-	written atomic.Int64 // the bytes that it has ever given to Pebble
-	added   atomic.Int64 // the rows that it has ever been given
+	written atomic.Int64 // the bytes of rows and values that it has ever drained
 
 	db       *pebble.DB
 	pacer    *pacer
 	borrowed *borrowed
 	wake     chan struct{} // nil in a small store, which has no goroutine
 
-	filling sync.Mutex // guards batch, spares, number and row
-	batch   *pebble.Batch
-	spares  []*pebble.Batch // empty ones, which keep their memory; two take turns
-	number  uint64          // of that batch
-	row     []byte          // scratch space
-
-	draining sync.Mutex    // held while a batch is committed
-	sorted   *pebble.Batch // scratch space, under draining
-	rows     []backlogRow  // likewise
-	stored   []byte        // likewise
-	drained  atomic.Uint64 // the number of the last one that was
-
 	// lastIn is, by hash of key, the last batch that may hold a version of it. It is set under filling.
-	lastIn [4096]atomic.Uint64
+	lastIn  []atomic.Uint64
+	drained atomic.Uint64 // the number of the last batch that has been committed
+
+	_       [64]byte   // keeps what every writer changes off the cache lines that readers use
+	filling sync.Mutex // guards the next four
+	writes  []write    // the batch that is being filled
+	number  uint64     // of that batch
+	size    int        // as compared with backlogBytes
+	added   int64      // the rows that it has ever been given
+	_       [64]byte
+
+	draining sync.Mutex // held while a batch is committed, and guards the scratch space below
+	spare    []write
+	rows     []backlogRow
+	encoded  []byte // the rows' keys and places
+	batch    *pebble.Batch
+}
+
+// A write is a version of a key that waits in the backlog.
+type write struct {
+	key     string
+	version version
+	value   []byte
 }
 
 type backlogRow struct {
@@ -59,38 +74,27 @@ type backlogRow struct {
 	order      int
 }
 
-func (b *backlog) newBatch() *pebble.Batch {
-	return b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBacklogBytes))
-}
-
-func (b *backlog) takeSpare() *pebble.Batch {
-	last := len(b.spares) - 1
-	if last < 0 {
-		return b.newBatch()
-	}
-	spare := b.spares[last]
-	b.spares = b.spares[:last]
-	return spare
-}
-
-func (b *backlog) slot(k hashedKey) *atomic.Uint64 { return &b.lastIn[k.hash%uint64(len(b.lastIn))] }
+func (b *backlog) slot(k hashedKey) *atomic.Uint64 { return &b.lastIn[k.hash&uint64(len(b.lastIn)-1)] }
 
 // lastWith returns the last batch that may hold a version of a key.
 func (b *backlog) lastWith(k hashedKey) uint64 { return b.slot(k).Load() }
 
 // add queues a version of a key, and returns the size of the backlog, which must then be passed to relieve.
-func (b *backlog) add(k hashedKey, v version, value []byte) (size int, err error) {
+func (b *backlog) add(k hashedKey, v version, value []byte) (size int) {
+	size = len(value)
+	if b.borrowed.anyOpen.Load() {
+		size /= hashedPerCopied
+	}
 	b.filling.Lock()
 	defer b.filling.Unlock()
-	if b.batch == nil {
-		b.batch = b.takeSpare()
+	if len(b.writes) == 0 {
 		b.number++
 	}
 	b.slot(k).Store(b.number)
-	b.added.Add(1)
-	b.row = appendRow(b.row[:0], k.key, v)
-	err = b.batch.Set(b.row, value, nil)
-	return max(b.batch.Len(), int(b.batch.Count())*(backlogBytes/backlogRows)), err
+	b.writes = append(b.writes, write{k.key, v, value})
+	b.size += max(len(k.key)+size, rowBytes)
+	b.added++
+	return b.size
 }
 
 // relieve has a backlog of some size drained, if it is large enough.
@@ -112,90 +116,124 @@ func (b *backlog) relieve(size int) error {
 func (b *backlog) drain() error {
 	b.draining.Lock()
 	defer b.draining.Unlock()
+	return b.drainLocked()
+}
+
+func (b *backlog) drainLocked() error {
 	b.filling.Lock()
-	batch, number := b.batch, b.number
-	b.batch = nil
+	writes, number := b.writes, b.number
+	b.writes, b.size = b.spare, 0
 	b.filling.Unlock()
-	if batch == nil {
+	b.spare = writes[:0]
+	if len(writes) == 0 {
 		return nil
 	}
 	defer b.drained.Store(number)
-	b.written.Add(int64(batch.Len()))
-	err := b.commitInOrder(batch)
-	batch.Reset()
-	b.filling.Lock()
-	defer b.filling.Unlock()
-	b.spares = append(b.spares, batch)
-	return err
+	defer clear(writes)
+	return b.commit(writes)
 }
 
-// commitInOrder commits a batch's rows in key order. They are committed together, so no reader or crash can tell.
-// Those whose values are in an open segment get places instead.
-func (b *backlog) commitInOrder(batch *pebble.Batch) error {
-	placing := b.borrowed.anyOpen.Load()
-	if batch.Count() < sortFrom && !placing {
-		return b.commit(batch)
+// commit gives Pebble some writes in key order. They are committed together, so no reader or crash can tell.
+func (b *backlog) commit(writes []write) error {
+	if b.batch == nil {
+		b.batch = b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxBacklogBytes))
 	}
+	defer b.batch.Reset()
 	defer func() { b.rows = slices.Delete(b.rows, 0, len(b.rows)) }()
-	runs, last := 1, []byte(nil)
-	for reader := batch.Reader(); len(reader) > 0; {
-		_, key, value, _, err := reader.Next()
-		if err != nil {
+	b.makeRows(writes)
+	if worthSorting(b.rows) {
+		slices.SortFunc(b.rows, compareRows)
+	}
+	for _, row := range b.rows {
+		if err := b.batch.Set(row.key, row.value, nil); err != nil {
 			return err
 		}
-		if bytes.Compare(key, last) < 0 {
+	}
+	b.pacer.note(b.batch)
+	return b.batch.Commit(pebble.NoSync)
+}
+
+// makeRows fills b.rows. The values that are in an open segment get places instead.
+func (b *backlog) makeRows(writes []write) {
+	const ahead = 2
+	placing, written := b.borrowed.anyOpen.Load(), 0
+	b.encoded = b.encoded[:0]
+	for i := range writes {
+		if i+ahead < len(writes) {
+			prefetch.Load(prefetch.String(writes[i+ahead].key), prefetch.Slice(writes[i+ahead].value))
+		}
+		w, start := &writes[i], len(b.encoded)
+		b.encoded = appendRow(b.encoded, w.key, w.version)
+		row := backlogRow{key: b.encoded[start:], value: w.value, order: i}
+		written += len(row.key) + len(row.value)
+		if placing {
+			b.place(&row, w.version.sum)
+		}
+		b.rows = append(b.rows, row)
+	}
+	b.written.Add(int64(written))
+}
+
+// place replaces a row's value with its place, if it has one.
+func (b *backlog) place(row *backlogRow, sum kv.Sum) {
+	p, first, found := b.borrowed.placeOf(row.value, sum)
+	if first != nil {
+		b.rows = append(b.rows, backlogRow{key: first.row()})
+	}
+	if found {
+		start := len(b.encoded)
+		b.encoded = p.appendTo(b.encoded)
+		row.value = b.encoded[start:]
+	}
+}
+
+func compareRows(x, y backlogRow) int { return cmp.Or(bytes.Compare(x.key, y.key), x.order-y.order) }
+
+func worthSorting(rows []backlogRow) bool {
+	if len(rows) < sortFrom {
+		return false
+	}
+	runs := 1
+	for i := 1; i < len(rows) && runs*longRun <= len(rows); i++ {
+		if compareRows(rows[i-1], rows[i]) > 0 {
 			runs++
 		}
-		b.rows, last = append(b.rows, backlogRow{key, value, len(b.rows)}), key
 	}
-	if runs*longRun <= len(b.rows) && !placing {
-		return b.commit(batch)
-	}
-	slices.SortFunc(b.rows, func(x, y backlogRow) int { return cmp.Or(bytes.Compare(x.key, y.key), x.order-y.order) })
-	if b.sorted == nil {
-		b.sorted = b.newBatch()
-	}
-	defer b.sorted.Reset()
-	for _, row := range b.rows {
-		if err := b.set(row, placing); err != nil {
-			return err
-		}
-	}
-	return b.commit(b.sorted)
-}
-
-// set adds a row to the sorted batch.
-func (b *backlog) set(row backlogRow, placing bool) (err error) {
-	if placing {
-		p, first, found := b.borrowed.placeOf(row.key, row.value)
-		if first != nil {
-			err = b.sorted.Set(first.row(), nil, nil)
-		}
-		if found {
-			b.stored = p.appendTo(b.stored[:0])
-			row.value = b.stored
-		}
-	}
-	return cmp.Or(err, b.sorted.Set(row.key, row.value, nil))
-}
-
-func (b *backlog) commit(batch *pebble.Batch) error {
-	b.pacer.note(batch)
-	return batch.Commit(pebble.NoSync)
+	return runs*longRun > len(rows)
 }
 
 // RowsWritten returns how many versions have been put or deleted since the store was opened.
-func (s *Store) RowsWritten() int64 { return s.backlog.added.Load() }
+func (s *Store) RowsWritten() int64 {
+	s.backlog.filling.Lock()
+	defer s.backlog.filling.Unlock()
+	return s.backlog.added
+}
 
 // drainKey is drain for a reader of one key, and seldom has anything to do.
 func (b *backlog) drainKey(k hashedKey) error { return b.drainUpTo(b.lastWith(k)) }
 
 // drainUpTo returns once Pebble has the batch of that number.
 func (b *backlog) drainUpTo(number uint64) error {
-	if number > b.drained.Load() {
-		return b.drain()
+	if number <= b.drained.Load() {
+		return nil
 	}
-	return nil
+	b.draining.Lock()
+	defer b.draining.Unlock()
+	if number <= b.drained.Load() { // it was being drained
+		return nil
+	}
+	return b.drainLocked()
+}
+
+// drainIfFull is drain for a goroutine that may have been woken for a batch which has gone since.
+func (b *backlog) drainIfFull() error {
+	b.filling.Lock()
+	full := b.size >= backlogBytes
+	b.filling.Unlock()
+	if !full {
+		return nil
+	}
+	return b.drain()
 }
 
 // drainBacklog runs until the store stops.
@@ -203,7 +241,7 @@ func (s *Store) drainBacklog() {
 	for {
 		select {
 		case <-s.backlog.wake:
-			_ = s.drained(func() error { return nil }) // an error stops the store
+			_ = s.health.do(s.backlog.drainIfFull) // an error stops the store
 		case <-s.health.running.Done():
 			return
 		}

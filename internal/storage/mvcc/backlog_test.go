@@ -17,7 +17,7 @@ func TestASortedBacklogKeepsTheLastWriteOfARow(t *testing.T) {
 	for i := range rounds * sortFrom {
 		must(t, s.Put(kv.Record{Key: fmt.Sprint(i % sortFrom), Value: []byte{byte(i / sortFrom)}, Created: 1, Modified: 1, Version: 1}))
 	}
-	same(t, "rows that wait", int(s.backlog.batch.Count()), rounds*sortFrom)
+	same(t, "rows that wait", len(s.backlog.writes), rounds*sortFrom)
 	view := s.View() // which does not use the cache
 	defer view.Close()
 	for i := range sortFrom {

@@ -77,7 +77,7 @@ func newDriver(b *testing.B, cacheBytes int64, tables ...table) *driver {
 func (d *driver) write(t table, row int) {
 	key, rev := t.key(row), kv.Revision(d.rev.Add(1))
 	d.counts[t.name][row]++
-	value := d.noise[d.rng.IntN(len(d.noise)-t.bytes):][:t.bytes]
+	value := clone(d.noise[d.rng.IntN(len(d.noise)-t.bytes):][:t.bytes])
 	binary.BigEndian.PutUint64(value, uint64(row)<<32|uint64(d.counts[t.name][row]))
 	start := time.Now()
 	previous, _, err := d.store.Head(key, rev-1)

@@ -127,7 +127,7 @@ func (s *Store) Scan(span keys.Span, at kv.Revision, visit visitor) error {
 	return err
 }
 
-// Put implements kv.Writer. It keeps no reference to r.
+// Put implements kv.Writer.
 func (s *Store) Put(r kv.Record) error {
 	if err := s.health.err(); err != nil {
 		return err
@@ -181,10 +181,8 @@ func (s *Store) write(key string, v version, value []byte) error {
 // writeAndUnlock gives a version to the cache and the backlog under the lock of its stripe, so that keep sees both or neither.
 func (s *Store) writeAndUnlock(c *stripe, k hashedKey, e cached, v version, value []byte) error {
 	c.wrote(k, e, v, value)
-	size, err := s.backlog.add(k, v, value)
-	if c.mu.Unlock(); err != nil {
-		return err
-	}
+	size := s.backlog.add(k, v, value)
+	c.mu.Unlock()
 	return s.backlog.relieve(size)
 }
 

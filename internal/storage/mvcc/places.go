@@ -83,7 +83,13 @@ func (b *borrowed) read(p place) ([]byte, error) {
 // Any copy of the same bytes will do, even one in an entry that was never committed.
 type finder struct {
 	seed         maphash.Seed
-	newer, older map[fingerprint]place
+	newer, older map[uint64]sighting // by the fingerprint's hash
+}
+
+// A sighting is a value's place, and the rest of its fingerprint.
+type sighting struct {
+	place
+	crc uint32
 }
 
 // A fingerprint is 96 bits of a value, of which no client can steer 64. If two values had the same one, a replica
@@ -106,28 +112,26 @@ func (f *finder) add(of fingerprint, p place) {
 		clear(f.newer)
 	}
 	if f.newer == nil {
-		f.newer = make(map[fingerprint]place)
+		f.newer = make(map[uint64]sighting)
 	}
-	f.newer[of] = p
+	f.newer[of.hash] = sighting{p, of.crc}
 }
 
 func (f *finder) find(of fingerprint) (p place, found bool) {
-	if p, found = f.newer[of]; found {
-		return p, true
+	seen, found := f.newer[of.hash]
+	if !found {
+		seen, found = f.older[of.hash]
 	}
-	p, found = f.older[of]
-	return p, found
+	return seen.place, found && seen.crc == of.crc && seen.length == of.length
 }
 
 // placeOf returns a durable copy of a row's value in an open segment, if there is one. It is for the backlog as it drains.
 // If first is not nil, no row has had a place in that segment before.
-func (b *borrowed) placeOf(row, value []byte) (p place, first *segment, found bool) {
+func (b *borrowed) placeOf(value []byte, sum kv.Sum) (p place, first *segment, found bool) {
 	if len(value) < separateBytes {
 		return p, nil, false
 	}
-	var v version
-	v.parse(row)
-	of := b.finder.fingerprint(value, v.sum)
+	of := b.finder.fingerprint(value, sum)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	p, found = b.finder.find(of)
@@ -136,7 +140,7 @@ func (b *borrowed) placeOf(row, value []byte) (p place, first *segment, found bo
 		return p, nil, false
 	}
 	b.scratch = p.appendTo(b.scratch[:0])
-	if v.sum.Fits(b.scratch) { // as anything does if the row has no sum
+	if sum.Fits(b.scratch) { // as anything does if the row has no sum
 		return p, nil, false
 	}
 	if !s.listed {
