@@ -107,11 +107,6 @@ func Peek(data []byte) *Coder {
 	return c
 }
 
-// PeekInt returns one signed field of an encoded value, as Peek would read it, and allocates nothing.
-func PeekInt(data []byte, field Number) int64 {
-	return protowire.DecodeZigZag(Peek(data).takeVarint(field))
-}
-
 // Join returns a string of some decoded bytes and a suffix. Short ones share an allocation of a few hundred bytes.
 func (c *Coder) Join(bytes []byte, suffix string) string {
 	const shared = 256

@@ -286,7 +286,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Int(c, 1, &e.Stamp)
 	codec.Uint(c, 2, &e.Direct)
 	c.Require(Commands.Code(c, commandField, &e.Command)) // skipping a command would make this replica diverge
-	codec.Int(c, copiesField, &e.Copies)
+	codec.Int(c, 4, &e.Copies)
 	e.codeCarried(c, 5)
 }
 
@@ -305,9 +305,6 @@ func (e *Entry) CodedSize() int {
 	return size
 }
 
-// CopiesOf returns the Copies of a coded Entry, without the cost of decoding it.
-func CopiesOf(entry []byte) int { return int(codec.PeekInt(entry, copiesField)) }
-
 // KindOf returns a command of the type that a coded Entry holds, or nil, without the cost of decoding it.
 func KindOf(entry []byte) Command { return Commands.Peek(entry, commandField) }
 
@@ -317,7 +314,7 @@ func IsMerge(entry []byte) bool {
 	return merges
 }
 
-const commandField, copiesField = 3, 4
+const commandField = 3
 
 // Commands codes any command.
 var Commands = codec.NewUnion(map[codec.Number]Command{

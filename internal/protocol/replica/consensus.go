@@ -157,6 +157,7 @@ func (c *consensus) receiveRaft(from plan.NodeID, m *wire.Raft) {
 		} else if !c.extendLog(from, m) {
 			c.step(from, pastCommit(m, c.log.Header().Commit))
 		}
+		c.tail.endPreviews()
 	case raftpb.MsgVoteResp:
 		c.node.Peers.HearOfMembership(m.Membership)
 		c.election.NoteAnswer(from, m)

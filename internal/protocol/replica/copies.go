@@ -128,7 +128,7 @@ func (c *consensus) affordable(m *wire.Raft) *wire.Raft {
 			continue
 		}
 		if e.GetType() == raftpb.EntryNormal {
-			copies, keep, exempt := group.CopiesOf(e.Data), space.Reserve()/8, admission.SmallCopy
+			copies, keep, exempt := c.tail.preview(e).Copies, space.Reserve()/8, admission.SmallCopy
 			if position.Index <= m.Commit {
 				keep, exempt = space.Reserve()/2, 0
 			}

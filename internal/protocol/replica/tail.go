@@ -30,6 +30,14 @@ type Tail struct {
 	partial tailIndex // of entries[:indexed]; read it only through index
 	indexed int
 	values  tailValues
+
+	previews []preview // of the append that is being received, in order
+}
+
+// A preview is an entry that has been decoded before it is known whether the log will take it.
+type preview struct {
+	coded   *raftpb.Entry
+	decoded *Entry
 }
 
 type tailIndex struct {
@@ -145,6 +153,7 @@ func (t *Tail) between(after, upTo uint64) []*Entry {
 // append brings the tail in line with entries that have been added to the log. If one does not decode,
 // the tail keeps in step with the log but must never be applied.
 func (t *Tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error) {
+	previews := t.previews
 	for _, e := range entries {
 		position := group.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 		if position.Index <= t.last() {
@@ -155,7 +164,13 @@ func (t *Tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error)
 			}
 			t.truncate(position.Index)
 		}
-		decoded, err := decode(e)
+		var decoded *Entry
+		var err error
+		if len(previews) > 0 && previews[0].coded == e {
+			decoded, previews = previews[0].decoded, previews[1:]
+		} else {
+			decoded, err = decode(e)
+		}
 		if err != nil && failed == nil {
 			failed = fmt.Errorf("entry %d of term %d (%d bytes) does not decode: %w",
 				position.Index, position.Term, len(e.Data), err)
@@ -164,6 +179,24 @@ func (t *Tail) append(entries []*raftpb.Entry, now clock.Instant) (failed error)
 		t.push(decoded)
 	}
 	return failed
+}
+
+// preview decodes an entry, and spares append from doing so again. One that does not decode has no command.
+func (t *Tail) preview(e *raftpb.Entry) *Entry {
+	decoded, err := decode(e)
+	if err == nil {
+		t.previews = append(t.previews, preview{e, decoded})
+	}
+	return decoded
+}
+
+// endPreviews must follow preview once the append has been taken or refused. It keeps only a little memory.
+func (t *Tail) endPreviews() {
+	const mostKept = 256
+	t.previews = slices.Delete(t.previews, 0, len(t.previews))
+	if cap(t.previews) > mostKept {
+		t.previews = nil
+	}
 }
 
 // bytesAfter returns the size of the entries after an index.
