@@ -1,6 +1,11 @@
 package kv
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // The fields of an Op that FindValues goes by.
 const valueField, sumField = 9, 172
@@ -18,7 +23,11 @@ func findValues(data []byte, start, least, depth int, visit func(offset int, val
 	var value []byte
 	var valueAt int
 	for at := 0; at < len(data); {
-		field, kind, n := protowire.ConsumeTag(data[at:])
+		field, kind := protowire.DecodeTag(uint64(data[at]))
+		n := 1
+		if data[at] >= 0x80 || field == 0 {
+			field, kind, n = protowire.ConsumeTag(data[at:])
+		}
 		if n < 0 {
 			return
 		}
@@ -27,7 +36,7 @@ func findValues(data []byte, start, least, depth int, visit func(offset int, val
 		case protowire.StartGroupType, protowire.EndGroupType:
 			value, n = nil, 0
 		case protowire.VarintType:
-			_, n = protowire.ConsumeVarint(data[at:])
+			n = varintLength(data[at:])
 		case protowire.Fixed64Type:
 			var word uint64
 			word, n = protowire.ConsumeFixed64(data[at:])
@@ -53,4 +62,15 @@ func findValues(data []byte, start, least, depth int, visit func(offset int, val
 		}
 		at += n
 	}
+}
+
+// varintLength returns the length of the varint with which some bytes begin, or a negative number if there is none.
+func varintLength(data []byte) int {
+	if len(data) >= 8 {
+		if lasts := ^binary.LittleEndian.Uint64(data) & 0x8080808080808080; lasts != 0 {
+			return bits.TrailingZeros64(lasts)/8 + 1
+		}
+	}
+	_, n := protowire.ConsumeVarint(data)
+	return n
 }

@@ -10,6 +10,7 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -78,25 +79,33 @@ func (r *View) Active(v version.Version) bool { return v <= r.Version.Active() }
 
 // Member returns the member with that ID.
 func (r *View) Member(id plan.NodeID) (Member, bool) {
-	i, found := slices.BinarySearchFunc(r.Members, id, func(m Member, id plan.NodeID) int {
-		return int(m.ID) - int(id)
-	})
-	if !found {
-		return Member{}, false
+	if m := r.find(id); m != nil {
+		return *m, true
 	}
-	return r.Members[i], true
+	return Member{}, false
+}
+
+// find copies no member, since it is called several times for each request.
+func (r *View) find(id plan.NodeID) *Member {
+	i := sort.Search(len(r.Members), func(i int) bool { return r.Members[i].ID >= id })
+	if i == len(r.Members) || r.Members[i].ID != id {
+		return nil
+	}
+	return &r.Members[i]
 }
 
 // Removed reports whether a node is gone for good. One that the view does not list may only be new.
 func (r *View) Removed(id plan.NodeID) bool {
-	m, _ := r.Member(id)
-	return m.Standing == Removed
+	m := r.find(id)
+	return m != nil && m.Standing == Removed
 }
 
 // SiteOf returns a node's site, or "" if the node is unknown.
 func (r *View) SiteOf(id plan.NodeID) plan.Site {
-	m, _ := r.Member(id)
-	return m.Site
+	if m := r.find(id); m != nil {
+		return m.Site
+	}
+	return ""
 }
 
 // Bars reports whether the policies bar some key of a span from the site of any of the nodes.
