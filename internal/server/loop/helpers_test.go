@@ -19,7 +19,7 @@ func busyHelpers(t *testing.T, cores, running int) *helpers {
 		all.Wait()
 	})
 	for range 10 {
-		h.review(time.Second, time.Second)
+		h.review(time.Second, 0, time.Second)
 	}
 	return h
 }
@@ -52,8 +52,37 @@ func TestALongStepGetsEveryThread(t *testing.T) {
 		begun.Done()
 		begun.Wait()
 	})
-	if share := h.review(time.Second, time.Second); share != 1 {
+	if share := h.review(time.Second, 0, time.Second); share != 1 {
 		t.Errorf("a loop that has used every thread reports %v of its capacity", share)
+	}
+}
+
+// The first task can end only once the fourth has begun, and so only with four threads.
+func TestAStepGetsTwiceItsThreadsWhileInputsQueue(t *testing.T) {
+	h := busyHelpers(t, 5, 3)
+	h.review(time.Second, longQueue, time.Second)
+	var begun sync.WaitGroup
+	begun.Add(4)
+	h.fork(2, 4, func(int) {
+		begun.Done()
+		begun.Wait()
+	})
+}
+
+func TestALoopDoesNotExpectMoreThreadsToShortenOneTask(t *testing.T) {
+	h := busyHelpers(t, 5, 0)
+	began := time.Now()
+	var long time.Duration
+	h.fork(1, 4, func(task int) {
+		if task == 3 {
+			start := time.Now()
+			for long < longStep/2 { // which is too short to call for more threads
+				long = time.Since(start)
+			}
+		}
+	})
+	if rest := time.Since(began) - long; h.avoidable > rest {
+		t.Errorf("it would save %v, though all but its longest task took %v", h.avoidable, rest)
 	}
 }
 
@@ -65,7 +94,7 @@ func TestOnlyABusyLoopTakesHelpers(t *testing.T) {
 	}{{0.1, 1}, {0.6, 1}, {0.9, maxThreads}, {0.6, maxThreads}, {0.4, 1}} {
 		var share float64
 		for range 10 {
-			share = h.review(time.Duration(c.busy*float64(time.Second)), time.Second)
+			share = h.review(time.Duration(c.busy*float64(time.Second)), 0, time.Second)
 		}
 		if h.threads != c.threads || math.Abs(share-c.busy) > 1e-6 {
 			t.Errorf("at %v busy: %d threads and a share of %v, want %d", c.busy, h.threads, share, c.threads)
