@@ -73,8 +73,14 @@ func (h *Host) Flush() bool {
 	h.coordinator.Release()
 	h.coordinator.AdmitWaiting()
 	more := true
+	h.node.Threads.TakeShared()
 	for round := 0; more && round < maxRounds && !h.node.Failed(); round++ {
 		more = h.work()
+		if h.node.Threads.TakeShared() {
+			// That was long enough for more inputs to have come. Another round would keep them waiting, and have
+			// too little work to share among the threads.
+			break
+		}
 	}
 	if h.node.Failed() {
 		h.permits.SetNode(permit.Node{})

@@ -5,6 +5,7 @@ package node
 type Threads struct {
 	node   *Node
 	usable int
+	shared bool // some step has been, since TakeShared
 }
 
 // SetThreads sets the most threads that may share a step, the loop's own included.
@@ -19,5 +20,13 @@ func (t *Threads) Spread() bool { return t.usable > 1 }
 
 // Fork implements effect.Threads.
 func (t *Threads) Fork(tasks, work int, run func(task int)) {
-	t.node.env.Fork(max(min(work/t.node.Knobs.WorkPerThread, t.usable, tasks), 1), tasks, run)
+	threads := max(min(work/t.node.Knobs.WorkPerThread, t.usable, tasks), 1)
+	t.shared = t.shared || threads > 1
+	t.node.env.Fork(threads, tasks, run)
+}
+
+// TakeShared reports whether some step since the last call has been worth several threads.
+func (t *Threads) TakeShared() (shared bool) {
+	shared, t.shared = t.shared, false
+	return shared
 }
