@@ -80,6 +80,7 @@ end:
 	}
 	:: d_step { !LEADS && is_idle && !changed; terms_reading = base }
 	:: d_step { is_idle; changed = true }
+	:: d_step { is_idle && changed; mark = mark || wants_mark } /* a forked step marks ahead, and takes no mark off */
 	:: d_step {
 		!LEADS && is_idle && logged && !acked && !has(committed, entry);
 		logged = false; heard = 0; runs = false; changed = true;

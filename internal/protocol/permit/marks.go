@@ -18,6 +18,12 @@ const rangeSlot, noSlot = slots, slots + 1
 
 func slotOf(hash uint64) uint32 { return uint32(hash >> 24 % slots) }
 
+// A marker changes a table's counts for one permit. Those of different permits may be used at the same time.
+type marker struct {
+	*Table
+	released []uint32 // slots that are about to be counted down
+}
+
 // marks is what a permit has counted in the table, for a list of entries or for one lock. ID tells entries apart.
 type marks[ID comparable] struct {
 	held   []mark[ID] // in the order of the list, and at least one for each of its items
@@ -38,7 +44,7 @@ type listMarks[T comparable] struct {
 
 // follow marks the keys of the items that are new in a list, and leaves the marks of those that have gone for unmark.
 // It hashes only the keys of the items that have changed their places.
-func follow[T comparable](t *Table, m *listMarks[T], list []T, writes func(T) keys.Set) {
+func follow[T comparable](t *marker, m *listMarks[T], list []T, writes func(T) keys.Set) {
 	for i, item := range list {
 		switch {
 		case i == len(m.items):
@@ -59,7 +65,7 @@ func follow[T comparable](t *Table, m *listMarks[T], list []T, writes func(T) ke
 }
 
 // vacate releases the marks of one place in the list. It keeps their memory for the next item, unless they are many.
-func (m *listMarks[T]) vacate(t *Table, i int) {
+func (m *listMarks[T]) vacate(t *marker, i int) {
 	const few = 4
 	held := m.marks[i].held
 	m.ranges -= m.marks[i].ranges
@@ -70,21 +76,21 @@ func (m *listMarks[T]) vacate(t *Table, i int) {
 }
 
 // shorten releases the marks of all but the first n items.
-func (m *listMarks[T]) shorten(t *Table, n int) {
+func (m *listMarks[T]) shorten(t *marker, n int) {
 	for i := n; i < len(m.items); i++ {
 		m.vacate(t, i)
 	}
 	m.items = slices.Delete(m.items, n, len(m.items))
 }
 
-func (m *listMarks[T]) drop(t *Table) {
+func (m *listMarks[T]) drop(t *marker) {
 	m.shorten(t, 0)
 	*m = listMarks[T]{}
 }
 
 // followLog is follow for the tail of a log, in time that depends only on what has changed. If two logs agree at one
 // position, they agree before it.
-func followLog(t *Table, m *marks[group.Position], tail []*replica.Entry) {
+func followLog(t *marker, m *marks[group.Position], tail []*replica.Entry) {
 	first := uint64(math.MaxUint64)
 	if len(tail) > 0 {
 		first = tail[0].Index
@@ -105,7 +111,7 @@ func followLog(t *Table, m *marks[group.Position], tail []*replica.Entry) {
 	}
 }
 
-func (m *marks[ID]) add(t *Table, id ID, set keys.Set) {
+func (m *marks[ID]) add(t *marker, id ID, set keys.Set) {
 	if len(set) == 0 {
 		m.held = append(m.held, mark[ID]{id, noSlot})
 	}
@@ -121,7 +127,7 @@ func (m *marks[ID]) add(t *Table, id ID, set keys.Set) {
 	}
 }
 
-func (m *marks[ID]) release(t *Table, slot uint32) {
+func (m *marks[ID]) release(t *marker, slot uint32) {
 	switch slot {
 	case noSlot:
 	case rangeSlot:
@@ -131,7 +137,7 @@ func (m *marks[ID]) release(t *Table, slot uint32) {
 	}
 }
 
-func (m *marks[ID]) drop(t *Table) {
+func (m *marks[ID]) drop(t *marker) {
 	for _, old := range m.held {
 		m.release(t, old.slot)
 	}
@@ -139,7 +145,7 @@ func (m *marks[ID]) drop(t *Table) {
 }
 
 // unmark takes off the marks that have been released. The terms that needed them must have been replaced.
-func (t *Table) unmark() {
+func (t *marker) unmark() {
 	for _, slot := range t.released {
 		t.pending[slot].Add(-1)
 	}

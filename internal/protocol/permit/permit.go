@@ -48,7 +48,7 @@ type grant struct {
 	endings uint64        // of the node's leases, when Gate and Ceiling were worked out
 }
 
-// A Permit is one replica's. Its methods are for the loop.
+// A Permit is one replica's. Its methods are for the loop, but for Mark.
 type Permit struct {
 	table *Table
 	group plan.GroupID
@@ -57,6 +57,7 @@ type Permit struct {
 	lastWrite atomic.Int64
 
 	listed  keys.Span // where the table has it
+	marker  marker
 	entries marks[group.Position]
 	locks   listMarks[*group.PrepareRecord]
 
@@ -64,7 +65,9 @@ type Permit struct {
 }
 
 // NewPermit returns a permit that allows nothing yet.
-func (t *Table) NewPermit(id plan.GroupID) *Permit { return &Permit{table: t, group: id} }
+func (t *Table) NewPermit(id plan.GroupID) *Permit {
+	return &Permit{table: t, group: id, marker: marker{Table: t}}
+}
 
 // Publish replaces what the permit allows. entries are those that the replica has yet to apply to its state.
 func (p *Permit) Publish(terms Terms, entries []*replica.Entry, state *group.State) {
@@ -74,8 +77,7 @@ func (p *Permit) Publish(terms Terms, entries []*replica.Entry, state *group.Sta
 		return
 	}
 	p.lastWrite.Store(int64(state.LastWrite))
-	followLog(t, &p.entries, entries)
-	follow(t, &p.locks, locks, (*group.PrepareRecord).Writes)
+	p.Mark(entries, state)
 
 	switch next, last := (grant{terms, t.base(terms.Closer), t.leases.Endings()}), p.grant.Load(); {
 	case p.entries.ranges+p.locks.ranges > 0:
@@ -83,16 +85,28 @@ func (p *Permit) Publish(terms Terms, entries []*replica.Entry, state *group.Sta
 	case last == nil || *last != next:
 		p.grant.Store(new(next))
 	}
-	t.unmark()
+	p.marker.unmark()
 	p.list(terms.Span)
 }
+
+// Mark marks the keys that have become pending, so that Publish has less to do. It takes no mark off, so the terms that are
+// published still hold. It may be called by whichever thread runs the replica.
+func (p *Permit) Mark(entries []*replica.Entry, state *group.State) {
+	if locks := state.Locks(); len(entries)+len(locks) <= maxPending {
+		followLog(&p.marker, &p.entries, entries)
+		follow(&p.marker, &p.locks, locks, (*group.PrepareRecord).Writes)
+	}
+}
+
+// Granted reports whether the permit has terms.
+func (p *Permit) Granted() bool { return p.grant.Load() != nil }
 
 // Withdraw ends the permit until the next Publish. It must precede the clearing of the replica's keys.
 func (p *Permit) Withdraw() {
 	p.grant.Store(nil)
-	p.entries.drop(p.table)
-	p.locks.drop(p.table)
-	p.table.unmark()
+	p.entries.drop(&p.marker)
+	p.locks.drop(&p.marker)
+	p.marker.unmark()
 	p.list(keys.Span{})
 }
 

@@ -123,6 +123,20 @@ func TestALateLoopDeclinesNoGetThatNeedsNoClosing(t *testing.T) {
 	}
 }
 
+// The step may have applied an entry whose revision the published terms call closed.
+func TestAMarkStaysUntilTheTermsAreReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.entries = append(f.entries, writing(1, keys.Point("k")))
+	f.published = func() { f.permit.Mark(nil, &f.state) }
+	if _, got := f.get(); got != Pending {
+		t.Errorf("a get under the old terms is %v", got)
+	}
+	f.entries = nil
+	if _, got := f.get(); got != OK {
+		t.Errorf("a get under the new terms is %v", got)
+	}
+}
+
 func TestWhatDeclinesAGet(t *testing.T) {
 	for name, test := range map[string]struct {
 		want   Outcome
@@ -217,7 +231,7 @@ func TestMarksFollowALogAndAnyList(t *testing.T) {
 		if random.IntN(20) == 0 {
 			f.permit.Withdraw()
 		}
-		follow(f.table, &listed, list, func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
+		follow(&f.permit.marker, &listed, list, func(e *replica.Entry) keys.Set { return e.Footprint.Writes })
 		f.permit.Publish(f.terms, f.entries, &f.state)
 		want := make([]int32, slots)
 		for _, e := range slices.Concat(f.entries, list) {

@@ -26,9 +26,8 @@ type Table struct {
 	permits    atomic.Pointer[[]Place[*Permit]]
 	neighbours atomic.Pointer[[]Place[plan.NodeID]]
 
-	pending  [slots]atomic.Int32
-	released []uint32 // slots that are about to be counted down
-	bases    map[plan.NodeID]*atomic.Int64
+	pending [slots]atomic.Int32
+	bases   map[plan.NodeID]*atomic.Int64
 
 	using       sync.Mutex
 	used, spare []*Permit // those whose tallies are not empty, and the last such list

@@ -72,6 +72,13 @@ func (rep *localReplica) reviewPermit() {
 	}
 }
 
+// markPending does in a forked step what it can of the permit's next publishing, while the entries are in this thread's cache.
+func (rep *localReplica) markPending() {
+	if rep.permit != nil && rep.permit.Granted() {
+		rep.permit.Mark(rep.replica.Tail().Entries(), rep.state())
+	}
+}
+
 // withdrawPermit stops the replica's gets at once.
 func (rep *localReplica) withdrawPermit() {
 	if rep.permit == nil {

@@ -15,7 +15,7 @@ import (
 // replica after another, and the loop goes on when all have been run. In a forked step:
 //
 //   - The node, the outbox, the log writer and the set of replicas stand still, and may be read.
-//   - A replica changes only itself and its keys in the store. The stamper, the read pool, the source of feeds and
+//   - A replica changes only itself, its permit's marks and its keys in the store. The stamper, the read pool, the source of feeds and
 //     the node's budgets are the exceptions, and have locks.
 //   - Nothing is drained, so outputs pile up. They are drained at the join, in the order of the list.
 //   - A replica stops where it needs more than that, and the loop runs the rest of its step after the join.
@@ -67,6 +67,7 @@ func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica
 		rep.running.Lock()
 		defer rep.running.Unlock()
 		run(rep)
+		rep.markPending()
 	})
 	sh.forked, sh.host = false, host
 	sh.join(replicas)
