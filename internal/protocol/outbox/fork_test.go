@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -13,6 +14,7 @@ type overlap struct {
 	script
 	tasks []func()
 	sent  int
+	sizes []int // the messages of each packet
 }
 
 func (*overlap) Spread() bool { return true }
@@ -33,7 +35,7 @@ func (o *overlap) runRest() {
 }
 
 func (o *overlap) Send(_ plan.NodeID, _ wire.Lane, packet *wire.Packet) {
-	o.sent += len(packet.Messages)
+	o.sent, o.sizes = o.sent+len(packet.Messages), append(o.sizes, len(packet.Messages))
 	o.runRest()
 }
 
@@ -44,5 +46,22 @@ func TestALaneThatHasSentAPacketEarlyIsFlushedByOneThread(t *testing.T) {
 	out.Send(2, wire.Log, new(wire.Chunk))
 	if out.Flush(); o.sent != 2 {
 		t.Errorf("2 messages were sent as %d", o.sent)
+	}
+}
+
+func TestABusyNodeEncodesItsSmallPacketsOnlyWhenItFlushes(t *testing.T) {
+	o := new(overlap)
+	out := outbox.New(outbox.Config{Self: 1, Clock: &o.clock, Network: o, Links: o, Threads: o, Header: func() wire.Packet { return wire.Packet{} }})
+	for range 2 {
+		o.sizes = nil
+		for range 9 {
+			out.SendLarge(2, wire.Client, new(wire.Reply), 10<<10)
+		}
+		if len(o.sizes) > 0 {
+			t.Fatalf("packets of %v messages were encoded on the loop", o.sizes)
+		}
+		if out.Flush(); !slices.Equal(o.sizes, []int{4, 4, 1}) {
+			t.Errorf("the packets have %v messages", o.sizes)
+		}
 	}
 }

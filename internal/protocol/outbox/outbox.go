@@ -77,6 +77,8 @@ type queue struct {
 	address
 	messages    []wire.Message // of the next packet
 	bytes       int            // of the large ones among them
+	cuts        []int          // where those are to be divided into several packets
+	cutBytes    int            // bytes, at the last cut
 	heldUntil   clock.Instant  // they may all wait until then
 	riders      []wire.Message // that wait for a packet to this peer
 	ridersSlack time.Duration  // the least of theirs
@@ -185,14 +187,21 @@ func (o *Outbox) enqueue(q *queue, m wire.Message, size int) {
 			o.queue(q.to, wire.Client).slowAt = o.now()
 		}
 	}
+	// Requests and replies go in smaller packets, so that a slow path is seen to move.
+	small, spread := q.lane == wire.Client, o.spread()
+	if small && q.bytes-q.cutBytes > largeRequest {
+		q.cuts, q.cutBytes = append(q.cuts, len(q.messages)), q.bytes
+	}
 	q.messages, q.heldUntil = append(q.messages, m), 0
 	q.bytes, q.added = q.bytes+size, q.added+size
-	// Requests and replies go in smaller packets, so that a slow path is seen to move.
-	if q.bytes > maxPacket || q.lane == wire.Client && q.bytes > largeRequest {
+	// A busy node leaves the encoding of small packets to the threads of its next Flush.
+	if q.bytes > maxPacket || small && !spread && q.bytes > largeRequest {
 		packet := o.config.Header()
 		o.transmit(q, &packet)
 	}
 }
+
+func (o *Outbox) spread() bool { return o.config.Threads != nil && o.config.Threads.Spread() }
 
 // Queued returns about how many bytes are waiting to leave on a lane.
 func (o *Outbox) Queued(to plan.NodeID, lane wire.Lane) int {
@@ -237,8 +246,8 @@ func (o *Outbox) Flush() {
 		return
 	}
 	packet := o.config.Header()
-	if threads := o.config.Threads; threads != nil && threads.Spread() && len(o.used) > 1 {
-		threads.Fork(len(o.used), o.encodingWork(), func(i int) { o.transmit(o.used[i], new(packet)) })
+	if o.spread() && len(o.used) > 1 {
+		o.config.Threads.Fork(len(o.used), o.encodingWork(), func(i int) { o.transmit(o.used[i], new(packet)) })
 	} else {
 		for _, q := range o.used {
 			o.transmit(q, &packet)
@@ -263,8 +272,14 @@ func (o *Outbox) transmit(q *queue, packet *wire.Packet) {
 	if len(q.messages) == 0 {
 		return
 	}
-	packet.Messages = q.messages
+	start := 0
+	for _, end := range q.cuts {
+		packet.Messages, start = q.messages[start:end:end], end
+		o.config.Network.Send(q.to, q.lane, packet)
+	}
+	packet.Messages = q.messages[start:]
 	o.config.Network.Send(q.to, q.lane, packet)
 	clear(q.messages)
 	q.messages, q.bytes, q.sentAt = q.messages[:0], 0, o.now()
+	q.cuts, q.cutBytes = q.cuts[:0], 0
 }

@@ -79,6 +79,9 @@ func (o *Outbox) boardRiders() {
 		}
 		o.use(carrier)
 		carrier.messages, carrier.heldUntil = slices.Insert(carrier.messages, 0, q.riders...), 0
+		for i := range carrier.cuts {
+			carrier.cuts[i] += len(q.riders)
+		}
 		clear(q.riders)
 		q.riders = q.riders[:0]
 		return true
