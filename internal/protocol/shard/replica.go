@@ -208,17 +208,35 @@ func (rep *localReplica) tick() time.Duration {
 func (sh *Shard) save(change mvcc.Change, replicas ...*localReplica) {
 	invariant.Check(!sh.forked, "only the loop saves states")
 	change.States = make(map[plan.GroupID][]byte, len(replicas))
-	for _, rep := range replicas {
+	states := sh.encodeStates(replicas)
+	for i, rep := range replicas {
 		invariant.Check(!rep.gone, "saving a replica that has been removed would bring it back at the next boot")
 		invariant.Check(rep.saved.Index <= rep.state().Applied.Index, "a replica's saved state goes backwards")
 		rep.saved, rep.copies.unsaved = rep.state().Applied, 0
 		rep.replica.Log().Saved(rep.saved.Index)
 		rep.reviewPermit() // its GC threshold may have risen
-		change.States[rep.state().ID] = codec.Marshal(rep.state())
+		change.States[rep.state().ID] = states[i]
 	}
 	if err := sh.store.Save(change); err != nil {
 		sh.host.Fail(err)
 	}
+}
+
+// encodeStates uses a busy node's threads, since a state has every write that is in flight and every lock's values.
+func (sh *Shard) encodeStates(replicas []*localReplica) [][]byte {
+	states, work := make([][]byte, len(replicas)), len(replicas)
+	encode := func(i int) { states[i] = codec.Marshal(replicas[i].state()) }
+	if !sh.view.Threads.Spread() || len(replicas) < 2 {
+		for i := range replicas {
+			encode(i)
+		}
+		return states
+	}
+	for _, rep := range replicas {
+		work += len(rep.state().Locks())
+	}
+	sh.view.Threads.Fork(len(replicas), work, encode)
+	return states
 }
 
 // save gives the store the replica's state, now or at the end of a forked step.
