@@ -121,7 +121,7 @@ func (f *Follower) windowSize() int {
 	if f.hasRole() && f.sent >= f.leader.State.Applied.Index {
 		return maxInflightBytes
 	}
-	return min(firstInflightBytes+f.earned, maxInflightBytes)
+	return min(max(firstInflightBytes+f.earned, f.loadWindow()), maxInflightBytes)
 }
 
 // sendAppend sends the follower its next entries if its lane has room, and returns them.

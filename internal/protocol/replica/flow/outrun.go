@@ -51,6 +51,16 @@ func (f *Follower) fullLoadCredit() float64 {
 	return max(firstLoadRate*f.roundTrip().Seconds(), loadBurst) + float64(f.throttle.shown)
 }
 
+// loadWindow returns the bytes of a load that the follower may have in flight without a slow start. That is what its credit
+// lets the leader log, unless its link may be thin. A load in order comes to a new group every second or so.
+func (f *Follower) loadWindow() int {
+	l := f.leader
+	if !l.Loading || !f.pacesLoad() || l.Lanes.Slow(f.ID, f.lane) || l.Links.ThinUplink(f.ID) {
+		return 0
+	}
+	return int(f.fullLoadCredit())
+}
+
 // storeBehind reports whether the follower's store, or the leader's, does not keep up with its log.
 func (f *Follower) storeBehind() bool {
 	l := f.leader
