@@ -47,3 +47,11 @@ For 2 TB, leave out the scales of rows and rate, and use 76 nodes a site, `--gro
 - Reading back shows no progress. It took five minutes for 21 GB a generator.
 - A generator that exits leaves the others waiting to start. Start its share again with `--skip-load`.
 - Look at "withheld by the host" in a short run first. Above about 10%, latencies say little.
+
+## The second rehearsals
+
+These questions were written before the runs. One machine has neither the disks nor the cores for them.
+
+1. **With the fixes for moves and garbage, do 40 nodes take 640 GB** at 30 MB/s each, and end within 10% of even and at 1.15 bytes a byte? If not, what limits the load? Do they then serve through a destroyed machine and a site that is cut off, within 1.25 times the mean of the small data set?
+2. **Do 15 machines of 8 cores hold three times the rate** with a cheaper loop? What holds requests for seconds when Rotterdam is lost at night?
+3. **Do 380 nodes form a cluster and stay up** for ten minutes, once the voters' load is bounded?
