@@ -54,4 +54,4 @@ These questions were written before the runs. One machine has neither the disks 
 
 1. **With the fixes for moves and garbage, do 40 nodes take 640 GB** at 30 MB/s each, and end within 10% of even and at 1.15 bytes a byte? If not, what limits the load? Do they then serve through a destroyed machine and a site that is cut off, within 1.25 times the mean of the small data set?
 2. **Do 15 machines of 8 cores hold three times the rate** with a cheaper loop? What holds requests for seconds when Rotterdam is lost at night?
-3. **Do 380 nodes form a cluster and stay up** for ten minutes, once the voters' load is bounded?
+3. **Do 380 nodes form a cluster and stay up** for ten minutes, once the voters' load is bounded? Can they then split their empty tables into the 1,900 groups of the full run?

@@ -3,9 +3,12 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/server/inflight"
 	"github.com/shapeshift-kv/shapeshift/lab/bench/oracle"
 	"github.com/shapeshift-kv/shapeshift/lab/report"
 	"github.com/shapeshift-kv/shapeshift/lab/workload"
@@ -17,7 +20,14 @@ const (
 
 	// Another process, or a write whose outcome was unknown, may change rows for a while after the end.
 	auditTimeout = 3 * report.FailedLatency
+
+	// After so many rows that cannot be read back, the store is taken to be down.
+	mostMisses = 256
 )
+
+// readBackBounds is for the rows that one process reads back at once. All the processes do so together, and
+// large rows without a bound in bytes would overload the store.
+var readBackBounds = inflight.Bounds{Least: 32, Most: 1024, Bytes: 4 << 20, Prompt: 200 * time.Millisecond}
 
 // tally is what one pass over a table adds up to.
 type tally struct {
@@ -28,17 +38,17 @@ type tally struct {
 // audit reads tables in full once the traffic has stopped, and judges every row.
 // Of several load processes, only the first shard of the first site does so.
 func (b *Bench) audit(v *verdict) {
-	if b.cfg.AuditWritten {
-		b.auditWritten(v)
-	}
-	if b.share.Shard != 0 || b.share.Sites[0] != 0 {
-		return
-	}
 	var read, total atomic.Int64
 	began := time.Now()
 	defer b.showProgress(func() Progress {
 		return Progress{Stage: Auditing, Elapsed: time.Since(began), Rows: read.Load(), TotalRows: total.Load()}
 	})()
+	if b.cfg.AuditWritten {
+		b.auditWritten(v, &read, &total)
+	}
+	if b.share.Shard != 0 || b.share.Sites[0] != 0 {
+		return
+	}
 	for _, t := range b.cfg.Workload.Tables {
 		pass := func() (tally, error) {
 			total.Add(int64(t.Rows()))
@@ -55,28 +65,70 @@ func (b *Bench) audit(v *verdict) {
 
 // auditWritten reads back the rows that this process wrote. Only it knows what they should hold, and
 // they may be few of a table that is too large to read.
-func (b *Bench) auditWritten(v *verdict) {
-	const readers = 256
+func (b *Bench) auditWritten(v *verdict, read, total *atomic.Int64) {
 	for _, t := range b.cfg.Workload.Tables {
-		count, judge := 0, b.oracle.Table(t)
-		written := func(yield func(batch) bool) {
-			for row := range workload.Row(t.Rows()) {
-				if !judge.Written(row) {
-					continue
-				}
-				count++
-				if !yield(batch{t, row, 1}) {
-					return
-				}
-			}
+		count := int64(0)
+		for range b.written(t) {
+			count++
 		}
+		total.Add(count)
 		var reader atomic.Int32
-		err := inParallel(written, readers, func(page batch) error {
+		var missed misses
+		window := inflight.New(readBackBounds)
+		err := inParallel(entering(window, b.written(t)), readBackBounds.Most, func(page batch) error {
+			defer window.Leave(page.bytes(), time.Now())
 			_, err := b.readPage(page, &reader)
-			return err
+			if err == nil {
+				read.Add(1)
+			}
+			return missed.note(err)
 		})
+		if err == nil {
+			err = missed.err()
+		}
 		v.audited(fmt.Sprintf("%d written rows of %s", count, t.Name), err)
 	}
+}
+
+// written yields each row of a table that this process wrote.
+func (b *Bench) written(t *workload.Table) iter.Seq[batch] {
+	judge := b.oracle.Table(t)
+	return func(yield func(batch) bool) {
+		for row := range workload.Row(t.Rows()) {
+			if judge.Written(row) && !yield(batch{t, row, 1}) {
+				return
+			}
+		}
+	}
+}
+
+// misses counts the rows that could not be read back. One fails the check, but the other rows are still worth judging.
+type misses struct {
+	mu    sync.Mutex
+	count int
+	last  error
+}
+
+// note takes in the outcome of a read, and returns an error if the reading should stop.
+func (m *misses) note(err error) error {
+	if err == nil || asWrong(err) != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.count, m.last = m.count+1, err
+	if m.count >= mostMisses {
+		return fmt.Errorf("gave up after %d of them: %w", mostMisses, err)
+	}
+	return nil
+}
+
+// err is for when every read has ended.
+func (m *misses) err() error {
+	if m.count == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of them: %w", m.count, m.last)
 }
 
 // checkTotal reads a table until two passes in a row agree. A row's revision only rises, so equal sums

@@ -307,6 +307,30 @@ func TestReadingBackWhatWasWrittenFindsADroppedWrite(t *testing.T) {
 	}
 }
 
+func TestReadingBackGoesOnPastARowThatCannotBeReadAndStillFails(t *testing.T) {
+	var reads atomic.Int64
+	refuseOne := func(ctx context.Context, r any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		if read, ok := r.(*pb.RangeRequest); ok && bytes.HasPrefix(read.Key, []byte("item/")) {
+			reads.Add(1)
+			if bytes.HasPrefix(read.Key, []byte("item/east/000000000")) {
+				return nil, rpctypes.ErrGRPCFutureRev
+			}
+		}
+		return next(ctx, r)
+	}
+	address, _ := newFakeStore().serve(t, grpc.UnaryInterceptor(refuseOne))
+	cfg := config(t, []string{put}, address)
+	cfg.AuditWritten, cfg.Sites = true, []string{"east"}
+	run := playAfter(t, cfg, func(*Bench) {})
+	var written int64
+	if err := run.Err(); err == nil || !strings.Contains(err.Error(), "written rows of item: 1 of them") {
+		t.Fatalf("the run ended with %v", err)
+	}
+	if _, err := fmt.Sscan(run.Checks.Skipped[0], &written); err != nil || written < 150 || reads.Load() < written {
+		t.Errorf("%d reads, and %q", reads.Load(), run.Checks.Skipped)
+	}
+}
+
 func TestOnlyWritesThatWereNotAppliedAreRetried(t *testing.T) {
 	store := newFakeStore()
 	address, _ := store.serve(t)
