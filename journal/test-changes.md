@@ -1102,3 +1102,9 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | The checker of the disaster seeds | A key that `--apply` serves may lack no part of a transaction. | Stricter. It gains a check, which excuses only a put that was itself among the whole writes. |
 | The checker of `chaos` | It excused the withheld writes of every key that `--apply` left in doubt. It now excuses only keys with writes in a second export, and requires the keys of a `partial` transaction to stay in doubt. | Stricter. It excuses fewer keys, and gains a check. |
 | `TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne` | It let a voter get 960 heartbeats a second, and required each node to begin some, to find a detour. It now allows none, and counts the polls about the rules against the same limit on queries. `sim.TestALargeClusterAsksLittleOfAnyNode` requires the detour, within 5 s where it was 25. | |
+
+## Since 1b7a7205: reading back a benchmark's rows
+
+| test | the change | a second model |
+| --- | --- | --- |
+| `bench --audit-written` | It had 256 reads in flight, which [overloaded small machines](rehearsals.md). It now has 32 to 1,024, within 4 MiB, and goes on past up to 256 rows that it cannot read. Each read has the same deadline and check, and one unread row still fails the run. | Not yet read. |
