@@ -71,6 +71,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [founding](founding.md) | Only `init` founds a cluster, once every node that it can find says it has none; an operator must add each new site. |
 | [membership](membership.md) | A node's ID is never used with other files than those that hold its votes and entries. |
 | [membership-lease](membership-lease.md) | A majority of the system group grants each node a lease, so given-up nodes stop, and no outage waits for every member. |
+| [missing-copies](missing-copies.md) | One function says which of a group's copies are missing and why, for the commands, the metrics and the dashboard. |
 | [changing-voters](changing-voters.md) | One rule bounds every change of voters and replicas, so a wrong goal or an unmounted disk costs only a wait. |
 | [failover](failover.md) | How a failover was cut to under 0.7 s, without suspecting anybody sooner. |
 | [ailing](ailing.md) | A node judges its own disk; nodes that are slow, flapping or partly cut off count as degraded, and are routed around. |
