@@ -77,7 +77,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 
 // olderWriters counts the queued writers that are older than w and conflict with it.
 func (t *Table[T]) olderWriters(w *Waiter[T]) (count int, longest time.Duration) {
-	for other := range t.writers.Distinct(w.Footprint.All) {
+	for other := range t.writers.rivals(w.Footprint) {
 		if other.Age.Compare(w.Age) >= 0 || !other.conflicts(w.Footprint, w.Shares) {
 			continue
 		}
@@ -127,7 +127,7 @@ func (t *Table[T]) mayWait(w *Waiter[T]) (Result, clock.Instant) {
 // then have the lock's transaction finished.
 func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 	held := lock.Held()
-	for w := range t.writers.Distinct(lock.Keys) {
+	for w := range t.writers.rivals(held) {
 		older := w.Age.Compare(lock.Age) < 0
 		waited := t.clock.Now().Sub(w.Arrived) > t.knobs.WoundAfter
 		pressed := w.Mode == Prepare || t.clock.Age(w.Age.Born) >= writeWoundsAfter

@@ -100,7 +100,7 @@ type Table[T any] struct {
 	state  *group.State
 	leader Leader[T]
 
-	readers, writers keys.Index[*Waiter[T]]
+	readers, writers queue[T]
 	queued           int // how many waiters they hold
 	serial           uint64
 	changed          []keys.Span // the queues that Changed will return
@@ -111,7 +111,7 @@ func New[T any](c Clock, k *knobs.Knobs, state *group.State, leader Leader[T]) *
 	return &Table[T]{clock: c, knobs: k, state: state, leader: leader}
 }
 
-func (t *Table[T]) queueOf(w *Waiter[T]) *keys.Index[*Waiter[T]] {
+func (t *Table[T]) queueOf(w *Waiter[T]) *queue[T] {
 	if w.Writes() {
 		return &t.writers
 	}
@@ -124,7 +124,7 @@ func (t *Table[T]) enqueue(w *Waiter[T]) {
 		t.serial++
 		t.queued++
 		w.since, w.serial = t.clock.Now(), t.serial
-		t.queueOf(w).Add(w.Footprint.All, w)
+		t.queueOf(w).add(w)
 	}
 }
 
@@ -136,7 +136,7 @@ func (t *Table[T]) Remove(w *Waiter[T]) {
 		w.since = 0
 		t.queued--
 		invariant.Check(t.queued >= 0, "a request leaves only the table that it waits in")
-		t.queueOf(w).Remove(w.Footprint.All, w)
+		t.queueOf(w).remove(w)
 	}
 }
 
@@ -145,7 +145,7 @@ func (t *Table[T]) Len() int { return t.queued }
 
 // Wanted reports whether any request waits for some of the keys.
 func (t *Table[T]) Wanted(set keys.Set) bool {
-	return anyOn(&t.writers, set) || anyOn(&t.readers, set)
+	return anyOn(&t.writers.using, set) || anyOn(&t.readers.using, set)
 }
 
 func anyOn[T comparable](queue *keys.Index[T], set keys.Set) bool {
@@ -160,25 +160,61 @@ func inOrder[T any](queue *keys.Index[*Waiter[T]], set keys.Set) []*Waiter[T] {
 	if !anyOn(queue, set) {
 		return nil
 	}
-	return slices.Compact(slices.SortedFunc(queue.Overlapping(set), func(a, b *Waiter[T]) int {
+	return oldestFirst(slices.Collect(queue.Overlapping(set)))
+}
+
+func oldestFirst[T any](waiters []*Waiter[T]) []*Waiter[T] {
+	slices.SortFunc(waiters, func(a, b *Waiter[T]) int {
 		return cmp.Or(a.Age.Compare(b.Age), a.Txn.Compare(b.Txn), cmp.Compare(a.serial, b.serial))
-	}))
+	})
+	return slices.Compact(waiters)
 }
 
 // Readers returns the reads that wait for any of the keys, in the order in which they began to.
-func (t *Table[T]) Readers(set keys.Set) []*Waiter[T] { return inOrder(&t.readers, set) }
+func (t *Table[T]) Readers(set keys.Set) []*Waiter[T] { return inOrder(&t.readers.using, set) }
 
 // Writers returns the writes and prepares that wait for any of the keys, oldest first.
-func (t *Table[T]) Writers(set keys.Set) []*Waiter[T] { return inOrder(&t.writers, set) }
+func (t *Table[T]) Writers(set keys.Set) []*Waiter[T] { return inOrder(&t.writers.using, set) }
 
 // Wake yields the writers that should try again, because some keys may have become free. Each is removed first, and
 // the caller must have it Acquire again, or give it up, before taking the next.
 //
 // Those that will hold no lock come first, since they delay nobody. The prepares follow, oldest first. Most of a long
 // queue is still behind its head, and is passed over: waking all of it each time would take quadratic time.
-func (t *Table[T]) Wake(set keys.Set) iter.Seq[T] {
+func (t *Table[T]) Wake(set keys.Set) iter.Seq[T] { return t.wake(t.Writers(set)) }
+
+// WakeUncrowded is Wake, except for the crowds that only compare one of the keys. It touches those, since to go through them
+// whenever one of their kind unlocks would take quadratic time.
+func (t *Table[T]) WakeUncrowded(set keys.Set) iter.Seq[T] {
+	var waiting []*Waiter[T]
+	for i := range set {
+		one, index := set[i:i+1], &t.writers.using
+		if t.crowded(one) {
+			t.Touch(one)
+			index = &t.writers.changing
+		}
+		waiting = slices.AppendSeq(waiting, index.Overlapping(one))
+	}
+	return t.wake(oldestFirst(waiting))
+}
+
+// crowded reports whether many queued writers compare some keys, and change none of them.
+func (t *Table[T]) crowded(set keys.Set) bool {
+	const crowd = 64
+	comparing := 0
+	for w := range t.writers.using.Overlapping(set) {
+		if !w.Footprint.Writes.Overlaps(set) {
+			comparing++
+		}
+		if comparing > crowd {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Table[T]) wake(waiting []*Waiter[T]) iter.Seq[T] {
 	return func(yield func(T) bool) {
-		waiting := t.Writers(set)
 		wake := func(w *Waiter[T]) bool {
 			t.Remove(w)
 			return yield(w.Owner)
@@ -188,20 +224,19 @@ func (t *Table[T]) Wake(set keys.Set) iter.Seq[T] {
 				return
 			}
 		}
-		var heads []*Waiter[T] // they have tried again, and must still wait
+		var heads queue[T] // they have tried again, and must still wait
 		for _, w := range waiting {
 			if !w.Queued() || !t.takesLock(w) {
 				continue
 			}
-			ahead := func(head *Waiter[T]) bool { return head.Queued() && head.conflicts(w.Footprint, w.Shares) }
-			if slices.ContainsFunc(heads, ahead) && !t.leader.Doomed(w.Owner) {
+			if heads.holdsUp(w) && !t.leader.Doomed(w.Owner) {
 				continue
 			}
 			if !wake(w) {
 				return
 			}
 			if w.Queued() {
-				heads = append(heads, w)
+				heads.add(w)
 			}
 		}
 	}
@@ -212,7 +247,7 @@ func (t *Table[T]) takesLock(w *Waiter[T]) bool { return w.Mode == Prepare && !t
 // Touch notes that the writers which wait for some keys may be able to move. It is for causes that come in crowds,
 // such as writes that may doom a prepare, where a Wake for each would cost too much.
 func (t *Table[T]) Touch(set keys.Set) {
-	if anyOn(&t.writers, set) {
+	if anyOn(&t.writers.using, set) {
 		t.changed = append(t.changed, set...)
 	}
 }

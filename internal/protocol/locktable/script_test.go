@@ -31,11 +31,15 @@ import (
 //	advance D                                            passes time, and does what a leader does at a tick
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		l := &leader{state: group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)}
-		l.clock.Advance(1, time.Unix(0, 0))
-		l.table = locktable.New[*request](&l.clock, new(knobs.Default()), l.state, l)
-		datadriven.RunTest(t, path, l.run)
+		datadriven.RunTest(t, path, newLeader().run)
 	})
+}
+
+func newLeader() *leader {
+	l := &leader{state: group.New(plan.FirstGroup, keys.Users, plan.Quorum, 1)}
+	l.clock.Advance(1, time.Unix(0, 0))
+	l.table = locktable.New[*request](&l.clock, new(knobs.Default()), l.state, l)
+	return l
 }
 
 type request struct {
@@ -181,14 +185,23 @@ func (l *leader) release(r *request, unapplied bool) {
 	} else {
 		l.apply(&group.Resolve{Request: r.Txn, Keys: r.Footprint.All, Revision: l.state.Closed + l.clock.Reading() + 1})
 	}
-	l.wake(r.Footprint.All, !unapplied)
+	if !unapplied {
+		l.wakeReaders(r.Footprint.All)
+	}
+	for woken := range l.table.WakeUncrowded(r.Footprint.All) {
+		l.retry(woken)
+	}
+}
+
+func (l *leader) wakeReaders(set keys.Set) {
+	for _, w := range l.table.Readers(set) {
+		l.retry(w.Owner)
+	}
 }
 
 func (l *leader) wake(set keys.Set, readers bool) {
 	if readers {
-		for _, w := range l.table.Readers(set) {
-			l.retry(w.Owner)
-		}
+		l.wakeReaders(set)
 	}
 	for woken := range l.table.Wake(set) {
 		l.retry(woken)

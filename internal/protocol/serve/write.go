@@ -2,6 +2,7 @@ package serve
 
 import (
 	"fmt"
+	"iter"
 	"reflect"
 	"slices"
 
@@ -262,12 +263,12 @@ func (w *writePath) wake(set keys.Set) {
 	case w.replica.State().PendingShares(set) > manyLocks:
 		w.locks.Touch(set)
 	default:
-		w.wakeNow(set)
+		w.restart(w.locks.WakeUncrowded(set))
 	}
 }
 
-func (w *writePath) wakeNow(set keys.Set) {
-	for req := range w.locks.Wake(set) {
+func (w *writePath) restart(woken iter.Seq[*Request]) {
+	for req := range woken {
 		w.start(req)
 	}
 }
@@ -289,7 +290,7 @@ func (w *writePath) absorbRepeat(req *Request) bool {
 }
 
 func (w *writePath) tick(committed commitsKnown) {
-	w.wakeNow(w.locks.Changed())
+	w.restart(w.locks.Wake(w.locks.Changed()))
 	w.expireResolutions()
 	if w.replica.Leads() {
 		w.recoverLocks(committed)
