@@ -162,8 +162,12 @@ func Keys(s Store, id int64, wanted func(keys.Span) bool, visit func(key string)
 		return f.search(keys.Prefix(indexTable))
 	}
 	// This keeps the snapshot from being below the lease's grant, its last renewal or any of its index rows.
-	if _, err := s.Do(&kv.Txn{Then: []kv.Op{get(rowsOf(id)), firstRows(indexOf(id))}}); err != nil {
+	first, err := s.Do(&kv.Txn{Then: []kv.Op{get(rowsOf(id)), firstRows(indexOf(id))}})
+	if err != nil {
 		return err
+	}
+	if index := first.Ops[1]; !index.More {
+		return f.follow(index.Records)
 	}
 	return f.search(indexOf(id))
 }
