@@ -62,7 +62,8 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restricted user's flood of leased puts ended others' leases](bug-leased-flood.md) | fixed | `TestVettingMeetsNoLockOfAnAllowedKey`, `TestRenewalsWhoseChecksAreSlowAreNotRefusedInAnOverload` |
 | [A flood of wrong passwords refused right ones](bug-login-flood.md) | fixed in part | `TestGuessersThatKeepReconnectingTryFewerPasswordsThanOnEtcd`; `TestAThousandNewGuessersRefuseNoLogin`, marked; `TestGuessersThatKeepReconnectingRefuseNoLogin`, marked |
 | [Leases that lapsed together ended late](bug-mass-expiry.md) | fixed, up to a limit | `TestACrowdOfLeasesDelaysNoOther`; `TestLeasesThatLapseTogetherAllEndInTime`, marked |
-| [A flood of puts under one lease stalls across a split](bug-one-lease-across-a-split.md) | open | none |
+| [A flood of puts under one lease stalls across a split](bug-one-lease-across-a-split.md) | fixed | `TestAnUnlockLeavesACrowdThatOnlyComparesItsKeyUntilTheNextTick` |
+| [A watch that was catching up could end with "out of order"](bug-watch-repeats-a-change.md) | fixed | `TestAScanThatGoesOnInAFileRepeatsNoChangeThatWasSentFromItsNote` |
 | [`recover` went by one node's old users and roles](bug-old-rules.md) | fixed in part | `TestARecoveryGoesByTheNewestRulesOfAnySurvivor`; `TestANodeThatMissedARevocationShowsThatUserNoStatus` |
 | [One client stalls the others for 2 to 25 s](bug-one-client-stalls.md) | fixed in part | `TestAFloodOfCompactionsHoldsUpNobody`; `TestSlowReadersHoldUpNoNewClientsRangeOfTheSameSize`, marked |
 | [An overloaded cluster served almost no client with a short timeout](bug-short-timeouts.md) | fixed | `TestClientsWithShortTimeoutsAreServedInAnOverload`; `TestClientsWithShortTimeoutsAreServedWhileTheDisksAreOverloaded`; `TestClientsWithShortTimeoutsAreServedOnOtherSeeds` |
