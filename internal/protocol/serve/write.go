@@ -290,7 +290,9 @@ func (w *writePath) absorbRepeat(req *Request) bool {
 }
 
 func (w *writePath) tick(committed commitsKnown) {
-	w.restart(w.locks.Wake(w.locks.Changed()))
+	if changed := w.locks.Changed(); len(changed) > 0 {
+		w.restart(w.locks.Wake(changed))
+	}
 	w.expireResolutions()
 	if w.replica.Leads() {
 		w.recoverLocks(committed)
