@@ -10,6 +10,7 @@ are the store's own.
 | ailing | degraded: alive, but with a slow disk, flapping, or out of the majority's reach |
 | call | request |
 | canvass | status query, of a transaction's prepare records |
+| claim (in a queue; of room) | seat; amount |
 | claim (of a lease), claimant | writer list, writer; the model is still `spec/claim.pml` |
 | copy | replica (except a copy of a disk) |
 | desk | handler: what answers a replica's requests |
@@ -40,6 +41,7 @@ are the store's own.
 | stir, hasten | schedule, send early |
 | story | a scripted test of faults |
 | sweep, sweeper | garbage collection, garbage collector |
+| turn (of the event loop) | being the host's owner |
 | turn (of a lease, of the membership) | attach lock, update lock |
 | turn | iteration of the event loop |
 | verdict | a group's result for a transaction's comparisons; elsewhere, a decision |

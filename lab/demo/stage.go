@@ -136,7 +136,7 @@ func (s *stage) handler() http.Handler {
 			http.Error(w, "the node does not answer: "+err.Error(), http.StatusBadGateway)
 		},
 	})
-	return admin.Guard(nil, mux)
+	return admin.SameOriginOnly(nil, mux)
 }
 
 // RoundTrip sends a request to the recorder that is shown. If the visitor cuts that one off while it

@@ -8,7 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -17,7 +17,7 @@ import (
 // reads that excuses. All of these must be so:
 //
 //   - A node was frozen, and its wall clock stepped back, between two of its loop's looks at the clocks.
-//   - That node took the read in within lease.MaxTerm of resuming.
+//   - That node took the read in within readlease.MaxTerm of resuming.
 //   - It then held, for one of the read's keys, a lease that it had asked for before.
 //
 // Such a read may be stale. It must still be the snapshot at its header. Nothing else is excused.
@@ -41,7 +41,7 @@ type blindRead struct {
 func (p *process) freeze(lasts time.Duration) {
 	if !p.blackout.frozen {
 		_, latest := p.line()
-		p.blackout.frozen, p.blackout.heldTo = true, latest.Add(lease.MaxTerm)
+		p.blackout.frozen, p.blackout.heldTo = true, latest.Add(readlease.MaxTerm)
 	}
 	until := max(p.pause.until, p.now+lasts)
 	p.uptime -= time.Duration(float64(until-max(p.pause.until, p.now)) * (p.machine.rate + p.machine.oscillator.drift))
@@ -57,7 +57,7 @@ func (m *machine) stepWall(by time.Duration) {
 // clocksRead is called as the loop reads the clocks.
 func (b *blackout) clocksRead(now time.Duration) {
 	if b.frozen && b.steppedBack {
-		b.until = now + lease.MaxTerm
+		b.until = now + readlease.MaxTerm
 	}
 	b.frozen, b.steppedBack = false, false
 }
@@ -65,7 +65,7 @@ func (b *blackout) clocksRead(now time.Duration) {
 func (b *blackout) excuses(now time.Duration) bool { return b.frozen && b.steppedBack || now < b.until }
 
 // overholds reports whether a gate is open by a lease from before a blackout.
-func (p *process) overholds(gate lease.Gate) bool {
+func (p *process) overholds(gate readlease.Gate) bool {
 	if !p.blackout.excuses(p.now) || gate.Until > p.blackout.heldTo {
 		return false
 	}

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
@@ -65,7 +65,7 @@ func TestOnlyReadsUnderALeaseFromBeforeABlackoutAreExcused(t *testing.T) {
 	}{
 		"as it resumes":    {stepped: 3, reader: 3, step: -lasts, excused: true},
 		"a longer step":    {stepped: 3, reader: 3, step: -time.Hour, excused: true},
-		"after its lease":  {stepped: 3, reader: 3, step: -lasts, delay: lease.MaxTerm},
+		"after its lease":  {stepped: 3, reader: 3, step: -lasts, delay: readlease.MaxTerm},
 		"at another node":  {stepped: 3, reader: 2, step: -lasts},
 		"under quorum":     {stepped: 3, reader: 3, step: -lasts, quorum: true},
 		"a step forward":   {stepped: 3, reader: 3, step: lasts},

@@ -228,7 +228,7 @@ func (s *sketch) deliver(l letter) {
 	if to := s.node(l.to); to.died == 0 {
 		to.Receive(l.from, p.Messages[0])
 		to.drain()
-		taken := func(r reserve.Request) bool { return r.Taken && r.Claim.CPU > 0 }
+		taken := func(r reserve.Request) bool { return r.Taken && r.Amount.CPU > 0 }
 		if m, ok := p.Messages[0].(*advice.Reserve); ok && slices.ContainsFunc(m.Requests, taken) {
 			to.expects = s.clock.Now()
 		}

@@ -33,7 +33,7 @@ var folders = []struct {
 		{"control/capacity", "control/cut", "control/decide", "control/gauge", "raftlog"},
 		{"rebalance/place", "rebalance/reserve"},
 		{"control/advice"},
-		{"closing", "clustertime", "lease", "liveness", "outbox", "pledge"},
+		{"closing", "clustertime", "readlease", "liveness", "outbox", "pledge"},
 		{"control/monitor"},
 		{"rebalance"},
 		{"control"},

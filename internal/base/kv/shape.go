@@ -64,15 +64,15 @@ func (f Footprint) Used() keys.Set {
 	return f.All.Without(f.Padding)
 }
 
-// Guards returns the keys of t's footprint that must not change between its verdicts and its commit: those that it
+// Protected returns the keys of t's footprint that must not change between its verdicts and its commit: those that it
 // compares or writes. The keys that it only reads decide nothing, and are read from a snapshot afterwards.
-func (t *Txn) Guards(f Footprint) keys.Set {
+func (t *Txn) Protected(f Footprint) keys.Set {
 	if slices.Equal(f.All, f.Writes) {
 		return f.All
 	}
-	guarded := slices.Clone(f.Writes)
-	t.visit(func(cmp *Compare) { guarded = append(guarded, cmp.Span) }, func(*Op) {})
-	return keys.NewSet(guarded...)
+	protected := slices.Clone(f.Writes)
+	t.visit(func(cmp *Compare) { protected = append(protected, cmp.Span) }, func(*Op) {})
+	return keys.NewSet(protected...)
 }
 
 // Footprint returns the keys that t may touch. It may keep t and its values in memory.

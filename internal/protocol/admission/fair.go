@@ -58,7 +58,7 @@ type FairQueue[T any] struct {
 	node   *Controller
 	window window
 
-	running []*Claim[T]
+	running []*Seat[T]
 	charged int // the sum of their charges
 
 	lines   map[uint64]*line[T] // those in use since the last review
@@ -66,8 +66,8 @@ type FairQueue[T any] struct {
 	turn    uint64              // of the last request that was admitted from a line
 }
 
-// A Claim is one request's place in a FairQueue, first in a line and then in the window. Its owner provides the memory.
-type Claim[T any] struct {
+// A Seat is one request's place in a FairQueue, first in a line and then in the window. Its owner provides the memory.
+type Seat[T any] struct {
 	request T
 	line    *line[T]
 	since   clock.Instant // it has waited, or run
@@ -80,12 +80,12 @@ type Claim[T any] struct {
 
 // stretch returns how long a running request counts, given how long the cheapest does. A costly one takes longer, and
 // one that is charged less than its cost makes up for that in time.
-func (c *Claim[T]) stretch(lifetime time.Duration) time.Duration {
+func (c *Seat[T]) stretch(lifetime time.Duration) time.Duration {
 	return lifetime * time.Duration(max(1+magnitude(c.cost), c.cost/c.charge))
 }
 
 type line[T any] struct {
-	claims          []*Claim[T]   // that wait, in order of arrival
+	seats           []*Seat[T]    // that wait, in order of arrival
 	queued, charged int           // their cost, and the charges of the line's running requests
 	turn            uint64        // of the first, on the scale of FairQueue.turn
 	since           clock.Instant // it has not been empty
@@ -111,17 +111,17 @@ func NewBacklog[T any](c *Controller) *FairQueue[T] {
 }
 
 // Enter reports whether a request may start at once. If not, it is later returned by one of Next, Tick and Evict.
-// A request that starts holds its claim once.
-func (q *FairQueue[T]) Enter(claim *Claim[T], request T, d Demand) bool {
-	invariant.Check(claim.holders == 0, "a claim is entered only while nobody holds it")
+// A request that starts holds its seat once.
+func (q *FairQueue[T]) Enter(seat *Seat[T], request T, d Demand) bool {
+	invariant.Check(seat.holders == 0, "a seat is entered only while nobody holds it")
 	l := q.lineOf(d)
-	*claim = Claim[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
-	if len(q.waiting) == 0 && q.fits(claim) || q.light(l, q.chargeFor(claim)) {
-		q.start(claim)
+	*seat = Seat[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
+	if len(q.waiting) == 0 && q.fits(seat) || q.light(l, q.chargeFor(seat)) {
+		q.start(seat)
 		return true
 	}
-	if l.claims, l.queued = append(l.claims, claim), l.queued+claim.cost; len(l.claims) == 1 {
-		l.turn, l.since = q.nextTurn(l), claim.since
+	if l.seats, l.queued = append(l.seats, seat), l.queued+seat.cost; len(l.seats) == 1 {
+		l.turn, l.since = q.nextTurn(l), seat.since
 		heap.Push(&q.waiting, l)
 	}
 	return false
@@ -142,17 +142,17 @@ func (q *FairQueue[T]) nextTurn(l *line[T]) uint64 {
 	if q.window.pace != nil {
 		return max(q.turn, l.owes)
 	}
-	return q.turn + uint64(q.chargeFor(l.claims[0]))
+	return q.turn + uint64(q.chargeFor(l.seats[0]))
 }
 
 // Limit says how long a waiting request has left to be answered. If a line stood for that long, it would start only
 // requests whose clients were about to leave, and serve nobody. So this one is refused unless it starts in good time.
-func (q *FairQueue[T]) Limit(c *Claim[T], left time.Duration) { c.allowed = max(left, 1) }
+func (q *FairQueue[T]) Limit(c *Seat[T], left time.Duration) { c.allowed = max(left, 1) }
 
 // chargeFor lets no request take much over half of the window. So the largest run one at a time, beside small ones.
-func (q *FairQueue[T]) chargeFor(c *Claim[T]) int { return min(c.cost, q.window.size()/2+1) }
+func (q *FairQueue[T]) chargeFor(c *Seat[T]) int { return min(c.cost, q.window.size()/2+1) }
 
-func (q *FairQueue[T]) fits(c *Claim[T]) bool {
+func (q *FairQueue[T]) fits(c *Seat[T]) bool {
 	if q.window.pace != nil {
 		return q.window.pace.open()
 	}
@@ -161,12 +161,12 @@ func (q *FairQueue[T]) fits(c *Claim[T]) bool {
 
 // light reports whether a line would still have only a small share of the window, with one more charge.
 func (q *FairQueue[T]) light(l *line[T], charge int) bool {
-	return q.window.pace == nil && len(l.claims) == 0 && l.charged+charge <= q.window.size()/(4*len(q.lines))
+	return q.window.pace == nil && len(l.seats) == 0 && l.charged+charge <= q.window.size()/(4*len(q.lines))
 }
 
-func (q *FairQueue[T]) start(c *Claim[T]) {
+func (q *FairQueue[T]) start(c *Seat[T]) {
 	if q.window.pace != nil {
-		q.pay(c.line, c.cost) // and its claim is free for the next queue
+		q.pay(c.line, c.cost) // and its seat is free for the next queue
 		return
 	}
 	c.charge, c.slot, c.holders, c.since = q.chargeFor(c), len(q.running), 1, q.node.clock.Now()
@@ -175,7 +175,7 @@ func (q *FairQueue[T]) start(c *Claim[T]) {
 	c.line.charged += c.charge
 }
 
-func (q *FairQueue[T]) discharge(c *Claim[T]) {
+func (q *FairQueue[T]) discharge(c *Seat[T]) {
 	last := len(q.running) - 1
 	q.running[c.slot] = q.running[last]
 	q.running[c.slot].slot = c.slot
@@ -185,16 +185,16 @@ func (q *FairQueue[T]) discharge(c *Claim[T]) {
 	c.charge = 0
 }
 
-// Hold keeps a running request's claim for one more round of work, such as resolving its locks. Like Release, it does
-// nothing to a claim that has not been admitted.
-func (q *FairQueue[T]) Hold(c *Claim[T]) {
+// Hold keeps a running request's seat for one more round of work, such as resolving its locks. Like Release, it does
+// nothing to a seat that has not been admitted.
+func (q *FairQueue[T]) Hold(c *Seat[T]) {
 	if c.holders > 0 {
 		c.holders++
 	}
 }
 
 // Release ends one round of a request's work, and says whether that succeeded.
-func (q *FairQueue[T]) Release(c *Claim[T], succeeded bool) {
+func (q *FairQueue[T]) Release(c *Seat[T], succeeded bool) {
 	if c.holders == 0 {
 		return
 	}
@@ -208,7 +208,7 @@ func (q *FairQueue[T]) Release(c *Claim[T], succeeded bool) {
 
 // Next admits the request whose turn it is, if there is room for it.
 func (q *FairQueue[T]) Next() (request T, ok bool) {
-	if len(q.waiting) == 0 || !q.fits(q.waiting[0].claims[0]) {
+	if len(q.waiting) == 0 || !q.fits(q.waiting[0].seats[0]) {
 		return request, false
 	}
 	l := q.waiting[0]
@@ -222,17 +222,17 @@ func (q *FairQueue[T]) Next() (request T, ok bool) {
 
 // reorder gives a line its next turn, if it has a request waiting.
 func (q *FairQueue[T]) reorder(l *line[T]) {
-	if len(l.claims) > 0 {
+	if len(l.seats) > 0 {
 		l.turn = q.nextTurn(l)
 		heap.Fix(&q.waiting, l.index)
 	}
 }
 
 // pop removes a line's first request, and leaves the next one its turn.
-func (q *FairQueue[T]) pop(l *line[T]) *Claim[T] {
-	c := l.claims[0]
-	l.claims[0], l.claims, l.queued = nil, l.claims[1:], l.queued-c.cost
-	if len(l.claims) == 0 {
+func (q *FairQueue[T]) pop(l *line[T]) *Seat[T] {
+	c := l.seats[0]
+	l.seats[0], l.seats, l.queued = nil, l.seats[1:], l.queued-c.cost
+	if len(l.seats) == 0 {
 		heap.Remove(&q.waiting, l.index)
 	}
 	return c
@@ -286,17 +286,17 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 		}
 	}
 	for _, l := range slices.Clone(q.waiting) {
-		for len(l.claims) > 0 && now.Sub(l.claims[0].since) > q.patience(l) {
+		for len(l.seats) > 0 && now.Sub(l.seats[0].since) > q.patience(l) {
 			q.refuseLate(l)
 			refused = append(refused, q.pop(l).request)
 		}
-		if len(l.claims) > 0 && q.window.pressed() {
+		if len(l.seats) > 0 && q.window.pressed() {
 			refused = q.refuseAtLimits(l, refused)
 		}
 	}
 	for key, l := range q.lines {
 		inDebt := l.owes > q.turn && len(q.waiting) > 0
-		if l.charged == 0 && len(l.claims) == 0 && !inDebt {
+		if l.charged == 0 && len(l.seats) == 0 && !inDebt {
 			delete(q.lines, key)
 		}
 	}
@@ -311,14 +311,14 @@ func (q *FairQueue[T]) refuseLate(l *line[T]) {
 		q.node.refuseLate()
 	}
 	l.excess += (1 - l.excess) / excessMemory
-	if now := q.node.clock.Now(); len(l.claims) > longLine || now < l.standsUntil {
+	if now := q.node.clock.Now(); len(l.seats) > longLine || now < l.standsUntil {
 		l.standsUntil = now.Add(q.node.knobs.Timeout / 4)
 	}
 }
 
 // refuseAtLimits removes the requests that have waited past their limits, wherever they are in a line.
 func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
-	l.claims = slices.DeleteFunc(l.claims, func(c *Claim[T]) bool {
+	l.seats = slices.DeleteFunc(l.seats, func(c *Seat[T]) bool {
 		late := c.allowed != 0 && q.node.clock.Since(c.since) > q.limit(l, c.allowed)
 		if late {
 			q.refuseLate(l)
@@ -326,7 +326,7 @@ func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
 		}
 		return late
 	})
-	if len(l.claims) == 0 {
+	if len(l.seats) == 0 {
 		heap.Remove(&q.waiting, l.index)
 	}
 	return refused
@@ -361,7 +361,7 @@ func (q *FairQueue[T]) stands(l *line[T], timeout time.Duration) bool {
 	if q.window.pace != nil {
 		return false // batch work minds a refusal more than a wait
 	}
-	stood := len(l.claims) > longLine && q.node.clock.Since(l.since) > timeout/2
+	stood := len(l.seats) > longLine && q.node.clock.Since(l.since) > timeout/2
 	return (stood || q.node.clock.Now() < l.standsUntil) && q.window.pressed()
 }
 

@@ -11,7 +11,7 @@ import (
 
 type request struct {
 	Demand
-	claim     Claim[*request]
+	seat      Seat[*request]
 	startedAt clock.Instant
 }
 
@@ -33,7 +33,7 @@ func (r *rig) begin(q *request) { q.startedAt, r.started = r.clock.Now(), append
 
 func (r *rig) send(n int, d Demand) (last *request) {
 	for range n {
-		if last = (&request{Demand: d}); r.Enter(&last.claim, last, d) {
+		if last = (&request{Demand: d}); r.Enter(&last.seat, last, d) {
 			r.begin(last)
 		}
 	}
@@ -51,7 +51,7 @@ func (r *rig) advance(d time.Duration) {
 func (r *rig) finishOne() *request {
 	q := r.started[0]
 	r.started = r.started[1:]
-	r.Release(&q.claim, true)
+	r.Release(&q.seat, true)
 	r.advance(0)
 	return q
 }

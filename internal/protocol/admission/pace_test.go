@@ -33,7 +33,7 @@ func (r *batchRig) flood(d time.Duration, node plan.NodeID, delay func(rate int)
 	for i := range d / step {
 		r.batch.Need(plan.Nodes{2})
 		for _, each := range demands {
-			for l := r.lines[each.line()]; l == nil || len(l.claims) < 2 || l.queued < int(r.batch.Rate()/50); l = r.lines[each.line()] {
+			for l := r.lines[each.line()]; l == nil || len(l.seats) < 2 || l.queued < int(r.batch.Rate()/50); l = r.lines[each.line()] {
 				r.send(1, each)
 			}
 		}
@@ -97,7 +97,7 @@ func TestBatchWorkIsRefusedInTimeAndIsNoOverload(t *testing.T) {
 	r.node.busy = 1
 	r.send(20_000, Demand{})
 	hurried := r.send(1, Demand{})
-	r.Limit(&hurried.claim, time.Second)
+	r.Limit(&hurried.seat, time.Second)
 	for range 9 {
 		r.advance(100 * time.Millisecond)
 	}
@@ -168,7 +168,7 @@ func (r *batchRig) beside(connections int, worker Demand, answer int) (small, ow
 		r.node.gate.HearDelay(2, time.Second)
 		for c := range connections {
 			d := Demand{Connection: uint64(c + 1), Writes: true}
-			for l := r.lines[d.line()]; l == nil || len(l.claims) < 2; l = r.lines[d.line()] {
+			for l := r.lines[d.line()]; l == nil || len(l.seats) < 2; l = r.lines[d.line()] {
 				r.send(1, d)
 			}
 		}

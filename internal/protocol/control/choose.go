@@ -115,7 +115,7 @@ func (p *planner) scatter(s *situation) decision {
 // the nodes that it would add load to have granted room.
 type chooser struct {
 	node      *shared
-	claimant  *rebalance.Claimant
+	reserver  *rebalance.Reserver
 	ledger    decide.Ledger
 	candidate decide.Candidate // the best other plan, at the last step
 }
@@ -123,7 +123,7 @@ type chooser struct {
 // choose enters some operations in the ledger, at the latencies that priced predicts.
 func (c *chooser) choose(s *situation, priced *model.Model, counts model.Flows, elapsed time.Duration) decision {
 	step := c.node.step(s, priced, counts, elapsed)
-	step.Barred = func(to model.Choice) bool { return c.claimant.Refused(s.model, s.choice, to) }
+	step.Barred = func(to model.Choice) bool { return c.reserver.Refused(s.model, s.choice, to) }
 	var ahead bool
 	if c.candidate, ahead = c.ledger.Record(step); !ahead {
 		return decision{Choice: s.choice}
@@ -134,12 +134,12 @@ func (c *chooser) choose(s *situation, priced *model.Model, counts model.Flows, 
 	}
 	if best.Obstacle != "" {
 		if best.Saving >= rebalance.GreatSaving { // so that the answer is here by the time that it wins
-			c.claimant.ReserveSwitch(s.model, s.choice, best.Choice)
+			c.reserver.ReserveSwitch(s.model, s.choice, best.Choice)
 		}
 		return decision{Choice: s.choice}
 	}
 	c.ledger.Switch(step, best.Choice)
-	c.claimant.Take(c.claimant.ForSwitch(s.model, s.choice, best.Choice))
+	c.reserver.Take(c.reserver.ForSwitch(s.model, s.choice, best.Choice))
 	return decision{best.Choice, "latency",
 		fmt.Sprintf("it would have saved %.0f%% of the latency in the last %.1f s", 100*best.Saving, best.Age.Seconds())}
 }
@@ -174,7 +174,7 @@ func (c *chooser) obstacle(s *situation, winner *decide.Candidate) string {
 		return "its entries are queueing on the way to every voter"
 	case s.view.Overloaded() && addsWork(s.model, s.choice, to):
 		return "the cluster is overloaded, and more readers would be more work"
-	case c.claimant.ReserveSwitch(s.model, s.choice, to) != reserve.Granted:
+	case c.reserver.ReserveSwitch(s.model, s.choice, to) != reserve.Granted:
 		return "it has yet to be granted the room that it needs there"
 	}
 	return ""

@@ -47,7 +47,7 @@ type planner struct {
 	correction model.Mix // how much longer operations take than the model predicts
 	splitter   splitter
 	merger     merger
-	links      linkGuard
+	links      linkLimiter
 	partners   partnership
 	chooser    chooser
 	tuner      decide.Tuner
@@ -73,8 +73,8 @@ func newPlanner(node *shared, replica *member, placer *rebalance.Placer) *planne
 	p := &planner{node: node, replica: replica, placer: placer, since: now, span: replica.Span()}
 	p.splitter = splitter{node: node, replica: replica, traffic: &p.traffic, merger: &p.merger}
 	p.merger = merger{node: node, replica: replica, since: now, active: now}
-	p.links = newLinkGuard(node.view, replica, &placer.Claimant)
-	p.chooser = chooser{node: node, claimant: &placer.Claimant}
+	p.links = newLinkLimiter(node.view, replica, &placer.Reserver)
+	p.chooser = chooser{node: node, reserver: &placer.Reserver}
 	p.lastSwitch = switchTracker{node: node, replica: replica}
 	return p
 }
@@ -208,7 +208,7 @@ func (p *planner) trackSwitch(s *situation, w window) {
 
 // choose returns the choice that the group is to follow. The first of these rules that wants a change decides:
 //
-//  1. Relieve a link that is nearly full (linkGuard).
+//  1. Relieve a link that is nearly full (linkLimiter).
 //  2. Obey the policy, and replace a leader that has failed (conform).
 //  3. Relieve this node, if it is saturated (Placer.Spill).
 //  4. Lower the latency, once another plan has earned enough credit in the group's run (obey) or in the group (chooser).

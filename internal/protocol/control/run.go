@@ -223,7 +223,7 @@ func (p *planner) pending() *verdict {
 // obey decides on a verdict's choice, unless something that concerns this group alone is in the way.
 func (p *planner) obey(s *situation, v *verdict) decision {
 	c, e, r := &p.chooser, &p.enrolment, p.enrolment.run
-	for c.claimant.Refused(s.model, s.choice, v.choices[e.refusals]) {
+	for c.reserver.Refused(s.model, s.choice, v.choices[e.refusals]) {
 		if r.barred == nil {
 			r.barred = make(map[model.Choice]clock.Instant)
 		}
@@ -244,7 +244,7 @@ func (p *planner) obey(s *situation, v *verdict) decision {
 		return decision{Choice: s.choice}
 	}
 	c.ledger, p.partners.Partners, e.verdict = v.ledger, r.partners.Partners, nil
-	c.claimant.Take(c.claimant.ForSwitch(s.model, s.choice, to))
+	c.reserver.Take(c.reserver.ForSwitch(s.model, s.choice, to))
 	subject := "it"
 	if to != v.Choice {
 		subject, c.candidate = "there is no room for "+s.view.World.Describe(v.Choice)+", which", decide.Candidate{}

@@ -285,7 +285,7 @@ func (s *script) deliver(to plan.NodeID, message wire.Message) {
 			}
 			reply, verb := reserve.Reply{Group: r.Group}, "refuses"
 			if !s.Node(to).Has("full") {
-				reply.Granted, reply.Claim, verb = true, r.Claim, "grants"
+				reply.Granted, reply.Amount, verb = true, r.Amount, "grants"
 			}
 			s.log.Printf("group %d: %s %s room", r.Group, ct.Names(to), verb)
 			s.controller.Receive(to, &advice.Reserved{Replies: []reserve.Reply{reply}})

@@ -36,7 +36,7 @@ type situation struct {
 	timing model.Timing // likewise
 	model  *model.Model // to choose by: with the lasting queues, and the traffic that is expected
 
-	spared   model.Sites  // see linkGuard; the model's bounds leave them out
+	spared   model.Sites  // see linkLimiter; the model's bounds leave them out
 	sparable model.Sites  // those whose links are thin, unless the policy pins the leader there
 	unspared model.Bounds // the model's, if no site were spared
 

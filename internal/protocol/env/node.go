@@ -15,9 +15,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -28,7 +28,7 @@ type Node struct {
 	Knobs    *knobs.Knobs
 	Clock    Clock
 	Peers    Peers
-	Leases   lease.View
+	Leases   readlease.View
 	Closings closing.View
 	Pledges  pledge.View
 	Lanes    Lanes

@@ -154,7 +154,7 @@ func (s *State) Unappliable(store kv.Reader) keys.Set {
 		}
 	}
 	for _, lock := range s.Locks() {
-		all = append(all, lock.guards...)
+		all = append(all, lock.protected...)
 	}
 	return s.Doubt.Keys.Without(s.Doubt.Keys.Without(keys.NewSet(all...)))
 }

@@ -323,11 +323,11 @@ func (s *State) LockedBy(id RequestID, set keys.Set) bool {
 	return decided && outcome.Status == Prepared
 }
 
-// GuardedBy reports whether a request holds a lock that keeps other writes off all of set.
-func (s *State) GuardedBy(id RequestID, set keys.Set) bool {
+// ProtectedBy reports whether a request holds a lock that keeps other writes off all of set.
+func (s *State) ProtectedBy(id RequestID, set keys.Set) bool {
 	for _, record := range s.txns.recordsOn(id) {
 		if !record.Shared {
-			set = set.Without(record.guards)
+			set = set.Without(record.protected)
 		}
 	}
 	return len(set) == 0

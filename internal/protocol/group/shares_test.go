@@ -240,7 +240,7 @@ func TestOnlyTheLastPlacesWaitAndAnAbortGivesThemBack(t *testing.T) {
 	var ids []group.RequestID
 	for range 3 {
 		id, outcome, _ := s.prepare(take)
-		if ids = append(ids, id); outcome.Status != group.Prepared || s.state.GuardedBy(id, take.Footprint().All) {
+		if ids = append(ids, id); outcome.Status != group.Prepared || s.state.ProtectedBy(id, take.Footprint().All) {
 			t.Fatalf("a place was not shared: %+v", outcome)
 		}
 	}

@@ -29,11 +29,11 @@ type PrepareRecord struct {
 	Age        Age
 	Attempt    uint8
 
-	txn    *kv.Txn // kept while Prepared
-	writes keys.Set
-	guards keys.Set // see kv.Txn.Guards; it follows from the rest
-	copies int      // its entry's Copies. That decides nothing, and is neither saved nor compared between replicas
-	slot   int      // its place in txnTable.locks, while it is Prepared
+	txn       *kv.Txn // kept while Prepared
+	writes    keys.Set
+	protected keys.Set // see kv.Txn.Protected; it follows from the rest
+	copies    int      // its entry's Copies. That decides nothing, and is neither saved nor compared between replicas
+	slot      int      // its place in txnTable.locks, while it is Prepared
 
 	shares kv.Shares // if it is Shared; these two follow from the rest
 	held   []heldShare
@@ -48,10 +48,10 @@ func (p *PrepareRecord) refusal() bool { return p.Status == Refused || p.Status 
 // Needed reports whether other groups may have to be told the record's outcome before it is forgotten.
 func (p *PrepareRecord) Needed() bool { return !p.refusal() && len(p.Reach()) > 0 }
 
-func (p *PrepareRecord) guardsMore() bool { return !slices.Equal(p.guards, p.writes) }
+func (p *PrepareRecord) protectsMore() bool { return !slices.Equal(p.protected, p.writes) }
 
 // Held returns what the record has locked: the keys that nobody else may write, and among them those that it may.
-func (p *PrepareRecord) Held() kv.Footprint { return kv.Footprint{All: p.guards, Writes: p.writes} }
+func (p *PrepareRecord) Held() kv.Footprint { return kv.Footprint{All: p.protected, Writes: p.writes} }
 
 // Writes returns the keys that the record has locked for writing.
 func (p *PrepareRecord) Writes() keys.Set { return p.writes }
@@ -81,7 +81,7 @@ type txnTable struct {
 	nodes   []plan.NodeID    // of the senders, so that a search follows no pointers
 	locks   []*PrepareRecord // the senders' records that are Prepared, in no order
 	copies  int              // the sum of theirs
-	// The locks by the keys that they may change, and those that guard other keys too by all that they guard.
+	// The locks by the keys that they may change, and those that protect other keys too by all that they protect.
 	writing, using keys.Index[*PrepareRecord]
 	shares         shareTable
 	ties           Ties // what is left of the records that it has forgotten
@@ -301,9 +301,9 @@ func (table *txnTable) index(record *PrepareRecord) {
 		record.slot = len(table.locks)
 		table.locks = append(table.locks, record)
 		table.copies += record.copies
-		record.guards = record.txn.Guards(kv.Footprint{All: record.Keys, Writes: record.writes})
-		if record.guardsMore() {
-			table.using.Add(record.guards, record)
+		record.protected = record.txn.Protected(kv.Footprint{All: record.Keys, Writes: record.writes})
+		if record.protectsMore() {
+			table.using.Add(record.protected, record)
 		}
 		table.writing.Add(record.writes, record)
 		if record.Shared {
@@ -316,12 +316,12 @@ func (table *txnTable) unlock(record *PrepareRecord, outcome Outcome) {
 	invariant.Check(record.locked() && outcome.Status != Prepared, "only a lock changes its status, and it does so once")
 	table.unlist(record)
 	table.copies, record.copies = table.copies-record.copies, 0
-	if record.guardsMore() {
-		table.using.Remove(record.guards, record)
+	if record.protectsMore() {
+		table.using.Remove(record.protected, record)
 	}
 	table.writing.Remove(record.writes, record)
 	table.shares.leave(record)
-	record.Outcome, record.txn, record.writes, record.guards = outcome, nil, nil, nil
+	record.Outcome, record.txn, record.writes, record.protected = outcome, nil, nil, nil
 }
 
 // unlist takes a record out of table.locks, and puts the last lock in its place.

@@ -25,10 +25,10 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/clustertime"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/detour"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/effect"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -76,7 +76,7 @@ type Config struct {
 // A Heartbeater belongs to one boot of a node.
 type Heartbeater struct {
 	Peers    *liveness.Peers
-	Leases   *lease.Table
+	Leases   *readlease.Table
 	Closings Closings
 	Time     *clustertime.Keeper
 	Pledges  *pledge.Table
@@ -120,7 +120,7 @@ func New(config Config) (*Heartbeater, error) {
 	boot := wire.Boot{Nonce: config.Rand.Uint32() | 1, Start: config.Log.SyncCount()}
 	h := &Heartbeater{
 		Peers:  liveness.New(config.Self, boot, config.Clock, remembered.SyncCounts),
-		Leases: lease.New(config.Self, config.Clock, remembered.Refusals),
+		Leases: readlease.New(config.Self, config.Clock, remembered.Refusals),
 		Time:   clustertime.New(config.Self, config.Clock, remembered.Reading),
 		config: config, iterationAt: config.Clock.Now(),
 	}

@@ -23,7 +23,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 )
 
@@ -33,7 +33,7 @@ const maxPending = 4096
 // Terms says which reads of the present a replica may answer, but for the keys that are pending.
 type Terms struct {
 	Span   keys.Span
-	Gate   lease.Gate
+	Gate   readlease.Gate
 	Floor  kv.Revision // no revision below it can be read
 	Closed kv.Revision
 	// So are all revisions up to Ahead past the base of Closer, as far as Ceiling. See Table.SetBase.
@@ -72,7 +72,7 @@ func (t *Table) NewPermit(id plan.GroupID) *Permit {
 // Publish replaces what the permit allows. entries are those that the replica has yet to apply to its state.
 func (p *Permit) Publish(terms Terms, entries []*replica.Entry, state *group.State) {
 	t, locks := p.table, state.Locks()
-	if terms.Gate == (lease.Gate{}) || len(entries)+len(locks) > maxPending {
+	if terms.Gate == (readlease.Gate{}) || len(entries)+len(locks) > maxPending {
 		p.Withdraw()
 		return
 	}

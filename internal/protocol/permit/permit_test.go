@@ -13,8 +13,8 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
@@ -51,10 +51,10 @@ func newFixture(t *testing.T) *fixture {
 	c.SetSize(3, 3)
 	c.Advance(began, clock.Time(ms(0)))
 	c.Steer(ms(0), false)
-	f.table = NewTable(store, lease.New(1, c, nil))
+	f.table = NewTable(store, readlease.New(1, c, nil))
 	f.permit, f.begin = f.table.NewPermit(2), f.table.Begin
 	f.table.SetBase(1, ms(0))
-	f.terms = Terms{Span: keys.Span{Start: "a", End: "z"}, Gate: lease.Gate{Until: began.Add(time.Second)}, Closed: ms(100)}
+	f.terms = Terms{Span: keys.Span{Start: "a", End: "z"}, Gate: readlease.Gate{Until: began.Add(time.Second)}, Closed: ms(100)}
 	f.put("k", ms(-1000))
 	return f
 }

@@ -11,16 +11,16 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
 // A Table is all that one boot of a node has published. Any goroutine may call Begin and Fetch. The other methods are for the loop.
 type Table struct {
 	store  *mvcc.Store
-	leases *lease.Table
+	leases *readlease.Table
 
 	// These lists are in order of key, and are never modified.
 	permits    atomic.Pointer[[]Place[*Permit]]
@@ -71,7 +71,7 @@ func find[T any](places []Place[T], key string) (at T) {
 }
 
 // NewTable returns a table that allows nothing yet.
-func NewTable(store *mvcc.Store, leases *lease.Table) *Table {
+func NewTable(store *mvcc.Store, leases *readlease.Table) *Table {
 	t := &Table{store: store, leases: leases, bases: make(map[plan.NodeID]*atomic.Int64)}
 	t.permits.Store(new([]Place[*Permit]))
 	t.SetNeighbours(nil)

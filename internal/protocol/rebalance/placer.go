@@ -35,7 +35,7 @@ const (
 
 // A Placer finds the nodes for one group, while this node leads it. It has at most one move under way in each site.
 type Placer struct {
-	Claimant
+	Reserver
 	view *monitor.View
 
 	moves    place.Moves
@@ -59,7 +59,7 @@ func (b *Balancer) Lead(group plan.GroupID) *Placer {
 	invariant.Check(!replica.placed, "a group has one placer at a time")
 	replica.placed = true
 	b.placers++
-	return &Placer{Claimant: Claimant{balancer: b, replica: replica}, view: b.view}
+	return &Placer{Reserver: Reserver{balancer: b, replica: replica}, view: b.view}
 }
 
 // Close ends the use of the Placer.

@@ -11,7 +11,7 @@
 //
 //   - turns the group's plan into a layout of nodes, and carries out the moves that it is asked for (placer.go);
 //   - chooses its sites, if its policy limits its copies (sites.go);
-//   - reserves what a change would add to other nodes, through its Claimant (claims.go);
+//   - reserves what a change would add to other nodes, through its Reserver (reserver.go);
 //   - proposes a leader in another site, when this node is saturated or leads too many groups (spill.go).
 //
 // The rules without state are in package place, and the bookkeeping of reservations is in package reserve.
@@ -98,7 +98,7 @@ type peerLoad struct {
 	place.Load
 	disk  place.Disk
 	busy  float64
-	offer reserve.Claim // what is left of it
+	offer reserve.Amount // what is left of it
 	price float64
 	at    clock.Instant
 }

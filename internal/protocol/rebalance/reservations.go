@@ -40,8 +40,8 @@ func (r *reservations) flush() {
 }
 
 // measuredRoom returns what this node could take on, by its measurements alone.
-func (r *reservations) measuredRoom() reserve.Claim {
-	var room reserve.Claim
+func (r *reservations) measuredRoom() reserve.Amount {
+	var room reserve.Amount
 	if r.view.Home >= 0 {
 		room.In, room.Out = r.view.Link().In.Room(), r.view.Link().Out.Room()
 	}
@@ -55,8 +55,8 @@ func (r *reservations) measuredRoom() reserve.Claim {
 }
 
 // offer returns what each of some peers may take without asking, until this node's next report. So
-// slight claims cost no round trip, and all of them together cannot fill the node or its site's links.
-func (r *reservations) offer(peers int) reserve.Claim {
+// slight amounts cost no round trip, and all of them together cannot fill the node or its site's links.
+func (r *reservations) offer(peers int) reserve.Amount {
 	room := r.book.Room(r.view.Clock.Now(), r.measuredRoom())
 	room.CPU -= cpuSpare
 	offer := room.Times(0.5 / float64(max(peers, 1)))
@@ -78,9 +78,9 @@ func (r *reservations) grant(from plan.NodeID, m *advice.Reserve) {
 		if !request.Taken && reply.Group == request.Group {
 			replies = append(replies, reply)
 		}
-		limited := request.Claim.In > 0 && !math.IsInf(room.In, 1) || request.Claim.Out > 0 && !math.IsInf(room.Out, 1)
+		limited := request.Amount.In > 0 && !math.IsInf(room.In, 1) || request.Amount.Out > 0 && !math.IsInf(room.Out, 1)
 		if reply.Granted && limited && !m.Shared {
-			request.Claim.CPU, request.Taken = 0, true
+			request.Amount.CPU, request.Taken = 0, true
 			shared = append(shared, request)
 		}
 	}

@@ -28,7 +28,7 @@ import (
 //	measure n=N          measures the first N groups, of those that were started as "unmeasured"
 //	report free=MIB      prints the bytes and the free disk that g1 reports, if it has so much free
 //	grant cpu=C in=I     has another node's leader ask g1 for room; I is in MB a second
-//	claim plan=P         asks for the room that the first group would need under P
+//	amount plan=P         asks for the room that the first group would need under P
 //	relieve from=A to=B  has a node ask for the first group to be moved, or with no B to be split
 //
 // A group has so many reads a second at g1, and so many writes, which come evenly from all sites.
@@ -73,8 +73,8 @@ func (s *script) run(c modeltest.Line, input []modeltest.Line) string {
 		s.log.Printf("holds %v MiB, and has room for %v", r.Load.Bytes/(1<<20), r.Disk.Free/(1<<20))
 	case "grant":
 		s.asked++
-		claim := reserve.Claim{CPU: c.Number("cpu"), In: c.Number("in") * 1e6}
-		s.balancer.Grant(ct.ID("n1"), &advice.Reserve{Requests: []reserve.Request{{Group: s.asked, Claim: claim}}})
+		amount := reserve.Amount{CPU: c.Number("cpu"), In: c.Number("in") * 1e6}
+		s.balancer.Grant(ct.ID("n1"), &advice.Reserve{Requests: []reserve.Request{{Group: s.asked, Amount: amount}}})
 		s.drain()
 	case "claim":
 		g := s.groups[0]
@@ -191,7 +191,7 @@ func (s *script) drain() {
 			if r := m.Replies[0]; r.Granted {
 				s.log.Printf("granted")
 			} else {
-				s.log.Printf("refused, with room for cpu=%.2f in=%.1f", r.Claim.CPU, r.Claim.In/1e6)
+				s.log.Printf("refused, with room for cpu=%.2f in=%.1f", r.Amount.CPU, r.Amount.In/1e6)
 			}
 		}
 	}
@@ -221,16 +221,16 @@ func (s *script) shed(m *advice.Shed) {
 func (s *script) reserve(to plan.NodeID, m *advice.Reserve) {
 	for _, r := range m.Requests {
 		if m.Shared {
-			s.log.Printf("tell %s that in=%.1f is taken", ct.Names(to), r.Claim.In/1e6)
+			s.log.Printf("tell %s that in=%.1f is taken", ct.Names(to), r.Amount.In/1e6)
 		} else if s.command.Name == "claim" {
-			s.log.Printf("ask %s for cpu=%.2f, leaving %.2f", ct.Names(to), r.Claim.CPU, r.Spare)
+			s.log.Printf("ask %s for cpu=%.2f, leaving %.2f", ct.Names(to), r.Amount.CPU, r.Spare)
 		}
 		if r.Taken {
 			continue
 		}
 		reply := reserve.Reply{Group: r.Group}
 		if !s.Node(to).Has("full") {
-			reply.Granted, reply.Claim = true, r.Claim
+			reply.Granted, reply.Amount = true, r.Amount
 		}
 		if placer := s.groups[s.find(r.Group)].placer; placer != nil {
 			placer.Hear(to, reply)

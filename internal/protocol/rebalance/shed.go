@@ -130,8 +130,8 @@ func (s *shedder) count(n *neighbourhood, m move, share float64) {
 		added = m.Load
 		n.own, n.budget = n.own.Plus(-1, m.Load), n.budget-m.Bytes
 		// Tell the receiver, or leaders from other sites would be granted the room that this move is about to take.
-		claim := reserve.Claim{CPU: s.peers[m.To].price * m.Load.Work / s.load.leverage() / s.load.weight()}
-		s.reservations.request(m.To, reserve.Request{Group: m.Group, Claim: claim, Taken: true})
+		amount := reserve.Amount{CPU: s.peers[m.To].price * m.Load.Work / s.load.leverage() / s.load.weight()}
+		s.reservations.request(m.To, reserve.Request{Group: m.Group, Amount: amount, Taken: true})
 	}
 	if i := slices.IndexFunc(n.neighbours, func(to place.Neighbour) bool { return to.Node == m.To }); i >= 0 {
 		to := &n.neighbours[i]

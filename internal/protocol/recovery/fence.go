@@ -9,8 +9,8 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 )
 
 // This file stops the lost nodes, before any data group is rebuilt.
@@ -21,7 +21,7 @@ import (
 const (
 	// quiesce outlasts any read lease that a survivor granted to a lost node, and any attempt at a transaction
 	// that had a lost node's prepare record. The groups that have kept their majority settle meanwhile.
-	quiesce = lease.MaxTerm + knobs.DefaultTimeout
+	quiesce = readlease.MaxTerm + knobs.DefaultTimeout
 	// outlast is a lost node's membership lease, by a clock that is as slow as any may be.
 	outlast = liveness.MemberLeaseTerm + liveness.MemberLeaseTerm/16
 )

@@ -17,11 +17,11 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/knobs"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/pledge"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/election"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -51,7 +51,7 @@ func newLone(t *testing.T) *lone {
 	l.Out = outbox.New(outbox.Config{Self: 1, Clock: c, Network: l, Links: l, Header: header})
 	l.View = env.Node{
 		Pledges: new(pledge.Table),
-		Self:    1, Knobs: k, Clock: c, Peers: l.Peers, Leases: lease.New(1, c, nil), Lanes: l.Out, Links: l,
+		Self:    1, Knobs: k, Clock: c, Peers: l.Peers, Leases: readlease.New(1, c, nil), Lanes: l.Out, Links: l,
 		Load: admission.New(c, k), Need: func(keys.Span) plan.Need { return plan.Need{} },
 	}
 	return l

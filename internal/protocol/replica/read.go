@@ -7,7 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 )
 
 // This file is what a replica may conclude for a read.
@@ -22,13 +22,13 @@ func (r *Replica) Reads() bool { return r.Gate().Open(r.node.Clock.Latest()) }
 // after any one, and only that plan's replicas need have ended its session. For the same reason it keeps
 // its pledges with the longest reach of them all. An established leader need not: it has every entry of its own term, and no
 // pledge covers one of a later term until it has acknowledged that term's first.
-func (r *Replica) Gate() lease.Gate {
+func (r *Replica) Gate() readlease.Gate {
 	me, ok := r.state.Plan.Reader(r.node.Self)
 	leases := r.node.Leases
 	if !ok || r.Status() != Active || leases.Released(r.state.ID, me.Since) {
-		return lease.Gate{}
+		return readlease.Gate{}
 	}
-	gate := lease.Gate{Until: math.MaxInt64}
+	gate := readlease.Gate{Until: math.MaxInt64}
 	under := func(p *plan.Plan) {
 		gate.Until = min(gate.Until, leases.HeldUntil(me.Session, p.Replicas))
 		if p.Pledged() && !r.lead.established() {
@@ -38,7 +38,7 @@ func (r *Replica) Gate() lease.Gate {
 	under(r.state.Plan)
 	for _, change := range r.tail.plans {
 		if still, _ := change.Plan.Reader(me.Node); still != me {
-			return lease.Gate{}
+			return readlease.Gate{}
 		}
 		under(change.Plan)
 	}

@@ -129,7 +129,7 @@ func (w closingWait) void() bool {
 func (r *readPath) closed(req *Request) bool {
 	closed := r.replica.Closed(req.at)
 	// The answers of a transaction need no closing if its own lock keeps later writes off its keys.
-	if closed >= req.at || req.Txn != (group.RequestID{}) && r.replica.State().GuardedBy(req.Txn, req.Footprint.All) {
+	if closed >= req.at || req.Txn != (group.RequestID{}) && r.replica.State().ProtectedBy(req.Txn, req.Footprint.All) {
 		r.endClosingWait(req)
 		return true
 	}

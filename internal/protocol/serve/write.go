@@ -310,7 +310,7 @@ type leaderView struct{ w *writePath }
 func (v leaderView) Locking(f kv.Footprint) (locks []group.PrepareRecord) {
 	for e := range v.w.replica.Tail().PreparingAgainst(f) {
 		p := e.Command.(*group.Prepare)
-		if p.Others == nil && group.Conflict(kv.Footprint{All: p.Txn.Guards(e.Footprint), Writes: e.Footprint.Writes}, f) {
+		if p.Others == nil && group.Conflict(kv.Footprint{All: p.Txn.Protected(e.Footprint), Writes: e.Footprint.Writes}, f) {
 			locks = append(locks, group.PrepareRecord{Request: p.ID(), Keys: e.Footprint.All, Everywhere: p.Everywhere})
 		}
 	}

@@ -23,7 +23,7 @@ type pacer struct {
 	lines [replica.Settled]line // for each kind of unsettled replica
 	spare int                   // the turns that are left to the lines that share them
 
-	claimed atomic.Int64 // the turns that leaders have taken in a forked step, which are charged at its end
+	taken atomic.Int64 // the turns that leaders have taken in a forked step, which are charged at its end
 
 	turns    int // in a tick, that this node's loop has time for
 	used     int // since the last tick began
@@ -195,7 +195,7 @@ func (p *pacer) charge(kind replica.Unrest) {
 // released. To drop and add each in every group, again and again, would keep it overloaded.
 func (p *pacer) mayReplan(rep *localReplica) bool {
 	if rep.shard.forked && rep.turnAt != p.tickedAt {
-		return int(p.claimed.Add(1)) <= p.spare+int(p.lines[replica.Replanning].own)
+		return int(p.taken.Add(1)) <= p.spare+int(p.lines[replica.Replanning].own)
 	}
 	return rep.turnAt == p.tickedAt || p.hasTurn(replica.Replanning)
 }

@@ -82,7 +82,7 @@ func (sh *Shard) step(replicas []*localReplica, work int, run func(*localReplica
 // join carries out all that the replicas have asked for in a forked step.
 func (sh *Shard) join(replicas []*localReplica) {
 	sh.out.EndReservations()
-	sh.replicas.pacer.claimed.Store(0)
+	sh.replicas.pacer.taken.Store(0)
 	sh.startReads()
 	for _, rep := range replicas {
 		rep.reservedMessages, rep.reservedCalls, rep.countedReplies = 0, 0, 0

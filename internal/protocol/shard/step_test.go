@@ -13,9 +13,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/closing"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/outbox"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/raftlog"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/readpool"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
@@ -62,7 +62,7 @@ func TestAForkedStepStopsAtEachNewPromise(t *testing.T) {
 	const furthest = 100 * time.Millisecond
 	view, node := envtest.NewNode().Node, new(busyNode)
 	c := view.Clock.(*clock.Clock)
-	view.Leases, node.publisher = lease.New(view.Self, c, nil), closing.NewPublisher(c, node, 1)
+	view.Leases, node.publisher = readlease.New(view.Self, c, nil), closing.NewPublisher(c, node, 1)
 	sh := &Shard{
 		view: View{Node: view, Threads: node}, host: node, logs: new(raftlog.Writer), admission: admission.New(c, view.Knobs),
 		out: outbox.New(outbox.Config{Self: view.Self, Clock: c}), replicas: new(replicaSet), reads: new(readpool.Pool[*localReplica]),

@@ -56,17 +56,17 @@ func (c *Coordinator) enterBatch(op *operation) bool {
 	for _, d := range c.Router.Groups(op.footprint.All, op.demand.Groups) {
 		c.batch.Need(d.Replicas)
 	}
-	return c.enter(c.batch.FairQueue, op.claim, op)
+	return c.enter(c.batch.FairQueue, op.seat, op)
 }
 
 // enterOrdinary reports whether an operation passes the other queues at once.
 func (c *Coordinator) enterOrdinary(op *operation) bool {
-	return (!op.demand.Writes || c.enter(c.backlog, &op.backlogClaim, op)) && c.enter(c.queue, op.claim, op)
+	return (!op.demand.Writes || c.enter(c.backlog, &op.backlogSeat, op)) && c.enter(c.queue, op.seat, op)
 }
 
 // enter reports whether an operation passes a queue at once.
-func (c *Coordinator) enter(q *admission.FairQueue[*operation], claim *admission.Claim[*operation], op *operation) bool {
-	if q.Enter(claim, op, op.demand) {
+func (c *Coordinator) enter(q *admission.FairQueue[*operation], seat *admission.Seat[*operation], op *operation) bool {
+	if q.Enter(seat, op, op.demand) {
 		return true
 	}
 	left := op.deadline.Sub(c.Clock.Now())
@@ -75,7 +75,7 @@ func (c *Coordinator) enter(q *admission.FairQueue[*operation], claim *admission
 			left = min(left, own)
 		}
 	}
-	q.Limit(claim, left)
+	q.Limit(seat, left)
 	return false
 }
 
@@ -101,7 +101,7 @@ func (c *Coordinator) AdmitWaiting() {
 		}
 	}
 	for op, ok := c.backlog.Next(); ok; op, ok = c.backlog.Next() {
-		if c.enter(c.queue, op.claim, op) {
+		if c.enter(c.queue, op.seat, op) {
 			c.startLate(op)
 		}
 	}

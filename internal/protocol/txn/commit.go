@@ -116,7 +116,7 @@ func (a *attempt) decided(outcome tally, ifRefused error) {
 	c, op := a.c, a.op
 	c.tickets.outranked = max(c.tickets.outranked, outcome.outranked)
 	op.timing.hear(outcome.waited)
-	c.queue.Hold(op.claim)
+	c.queue.Hold(op.seat)
 	a.outcome = outcome.Outcome
 	if a.mayCarry(outcome) {
 		a.carry(outcome)
@@ -139,7 +139,7 @@ func (a *attempt) decided(outcome tally, ifRefused error) {
 
 // resolved ends an attempt that every group has resolved, unless there is an error.
 func (a *attempt) resolved(err error) {
-	a.c.queue.Release(a.op.claim, err == nil && a.outcome.Status != group.Refused)
+	a.c.queue.Release(a.op.seat, err == nil && a.outcome.Status != group.Refused)
 	if err == nil {
 		a.c.tickets.close(a.id)
 	} else {

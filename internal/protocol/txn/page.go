@@ -52,7 +52,7 @@ func (c *Coordinator) page(op *operation, width int) {
 		case !q.Uncounted && result.Ops[1].Count/4 <= q.Limit:
 			c.start(op) // there is too little left for it to matter who is asked
 		case q.Uncounted: // it was admitted for only the groups that it has asked
-			c.queue.Release(op.claim, false)
+			c.queue.Release(op.seat, false)
 			c.enqueue(op, min(4*width, c.groupsOf(op.footprint.All)), func(c *Coordinator, op *operation) { c.page(op, 4*width) })
 		default:
 			c.page(op, 4*width)

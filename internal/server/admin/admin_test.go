@@ -7,7 +7,7 @@ import (
 )
 
 func TestGuard(t *testing.T) {
-	handler := Guard([]string{"genoa-1.example"}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	handler := SameOriginOnly([]string{"genoa-1.example"}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	const local, json = "http://127.0.0.1:2381", "application/json"
 	type headers = map[string]string
 	for _, c := range []struct {

@@ -147,7 +147,7 @@ func Handler(config Config) http.Handler {
 	mux.HandleFunc("GET /healthz", probe(config.Live))
 	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	mux.Handle("/", Guard(config.Hosts, adminsOnly(s.ownOnly(s.rootOnly(api)))))
+	mux.Handle("/", SameOriginOnly(config.Hosts, adminsOnly(s.ownOnly(s.rootOnly(api)))))
 	return inTurns(mux)
 }
 

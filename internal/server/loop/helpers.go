@@ -27,7 +27,7 @@ type helpers struct {
 	wake    chan struct{}
 	current atomic.Pointer[step]
 
-	// Owned by whoever has the turn.
+	// Used only by the host's owner.
 	threads   int           // that a step may have, the loop's own included
 	busy      float64       // the share of time for which the loop works, smoothed
 	queueing  bool          // inputs waited for longQueue or more, in the last period

@@ -1,6 +1,6 @@
 // Package loop runs a host: it is the goroutines, clocks and queues around that pure state machine.
 //
-// One goroutine at a time has the turn, and owns the host (turn.go). An iteration counts the inputs that are waiting,
+// One goroutine at a time is the owner of the host (owner.go). An iteration counts the inputs that are waiting,
 // then reads the clocks, then feeds the host exactly those inputs, so every input arrived before the
 // instant by which leases are judged. Each kind of input has its own bounded inbox, and an iteration
 // takes only a limited number of clients' requests, so no flood of them can delay a heartbeat or a log
@@ -85,8 +85,8 @@ type Loop struct {
 	wanted atomic.Bool // an iteration must yet begin
 	short  atomic.Bool // iterations have lately been
 
-	// Owned by whoever has the turn.
-	turn       sync.Mutex
+	// Used only by the host's owner.
+	owner      sync.Mutex
 	timer      socket.Timer
 	timerAt    clock.Instant // what that was last set for
 	host       *host.Host

@@ -12,7 +12,7 @@ type workers struct {
 	started  chan job
 	finished chan job
 
-	// Owned by whoever has the turn.
+	// Used only by the host's owner.
 	busy    int   // at most workerCount
 	backlog []job // bounded by the host; empty unless every worker is busy
 }

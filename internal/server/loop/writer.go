@@ -25,7 +25,7 @@ type writer struct {
 	batches chan pacedBatch
 	synced  atomic.Bool // a batch is durable, and the host has not been told
 
-	// Owned by whoever has the turn.
+	// Used only by the host's owner.
 	begun        bool // in this iteration
 	streak       int
 	severalSites bool

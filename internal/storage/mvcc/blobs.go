@@ -11,16 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble 2.1.7 dereferences nil when it fails to finish a blob file. A blobGuard ends the process
+// Pebble 2.1.7 dereferences nil when it fails to finish a blob file. A blobFS ends the process
 // first, with the line that tells the operator what to do. It also has files buffered and paced, and
 // finds damage before Pebble can: see checkedFile.
-type blobGuard struct {
+type blobFS struct {
 	vfs.FS
 	logger pebbleLogger
 	pacer  *pacer
 }
 
-func (g blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (g blobFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
 	switch {
 	case err == nil && strings.HasSuffix(name, ".sst"):
@@ -32,36 +32,36 @@ func (g blobGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	case paces(category):
 		file = g.pacer.pace(file)
 	}
-	return guardedBlob{buffered(file), g.logger}, nil
+	return blobFile{buffered(file), g.logger}, nil
 }
 
-func (g blobGuard) Unwrap() vfs.FS { return g.FS }
+func (g blobFS) Unwrap() vfs.FS { return g.FS }
 
-type guardedBlob struct {
+type blobFile struct {
 	vfs.File
 	logger pebbleLogger
 }
 
-func (b guardedBlob) must(err error) error {
+func (b blobFile) must(err error) error {
 	if err != nil {
 		b.logger.Fatalf("%w", err)
 	}
 	return nil
 }
 
-func (b guardedBlob) Write(data []byte) (int, error) {
+func (b blobFile) Write(data []byte) (int, error) {
 	n, err := b.File.Write(data)
 	return n, b.must(err)
 }
 
-func (b guardedBlob) SyncTo(length int64) (bool, error) {
+func (b blobFile) SyncTo(length int64) (bool, error) {
 	whole, err := b.File.SyncTo(length)
 	return whole, b.must(err)
 }
 
-func (b guardedBlob) Sync() error     { return b.must(b.File.Sync()) }
-func (b guardedBlob) SyncData() error { return b.must(b.File.SyncData()) }
-func (b guardedBlob) Close() error    { return b.must(b.File.Close()) }
+func (b blobFile) Sync() error     { return b.must(b.File.Sync()) }
+func (b blobFile) SyncData() error { return b.must(b.File.SyncData()) }
+func (b blobFile) Close() error    { return b.must(b.File.Close()) }
 
 const (
 	blobFooterBytes = 38 // the first four are the checksum of the rest
@@ -82,7 +82,7 @@ type checkedFile struct {
 	blob bool
 }
 
-func (g blobGuard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (g blobFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := g.FS.Open(name, options...)
 	blob := strings.HasSuffix(name, ".blob")
 	switch {

@@ -149,8 +149,8 @@ func (m manifest) settle(files vfs.FS, dir string) error {
 	return durable.SyncDir(files, dir)
 }
 
-// A manifestGuard keeps the witness up to date. Pebble writes its manifests from one goroutine at a time.
-type manifestGuard struct {
+// A manifestFS keeps the witness up to date. Pebble writes its manifests from one goroutine at a time.
+type manifestFS struct {
 	vfs.FS
 	witness *durable.Witness
 	noted   extents
@@ -158,7 +158,7 @@ type manifestGuard struct {
 }
 
 // start must come before Pebble opens dir for writing.
-func (g *manifestGuard) start(dir string, m manifest) (err error) {
+func (g *manifestFS) start(dir string, m manifest) (err error) {
 	if err := m.settle(g.FS, dir); err != nil {
 		return err
 	}
@@ -167,39 +167,39 @@ func (g *manifestGuard) start(dir string, m manifest) (err error) {
 	return err
 }
 
-func (g *manifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (g *manifestFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := g.FS.Create(name, category)
 	if number := manifestNumber(g.FS, name); err == nil && number != 0 {
-		return &guardedManifest{file, g, g.PathDir(name), extent{Number: number}}, nil
+		return &manifestFile{file, g, g.PathDir(name), extent{Number: number}}, nil
 	}
 	return file, err
 }
 
-func (g *manifestGuard) Unwrap() vfs.FS { return g.FS }
+func (g *manifestFS) Unwrap() vfs.FS { return g.FS }
 
 // markerMoved must be called once the marker of the new manifest is durable.
-func (g *manifestGuard) markerMoved() error {
+func (g *manifestFS) markerMoved() error {
 	g.noted.Current, g.noted.Next = g.noted.Next, extent{}
 	return g.witness.Write(&g.noted, true)
 }
 
-type guardedManifest struct {
+type manifestFile struct {
 	vfs.File
-	guard   *manifestGuard
+	fs      *manifestFS
 	dir     string
 	written extent
 }
 
-func (f *guardedManifest) Write(data []byte) (int, error) {
+func (f *manifestFile) Write(data []byte) (int, error) {
 	f.written = f.written.with(data) // Pebble ends the process if this or a sync fails
 	return f.File.Write(data)
 }
 
-func (f *guardedManifest) Sync() error {
+func (f *manifestFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	g := f.guard
+	g := f.fs
 	if g.logged != nil {
 		g.noted.Logged = g.logged()
 	}

@@ -289,7 +289,7 @@ var bugs = []bug{
 		"> time.Hour",
 	},
 	{
-		"permit-outlasts-release", "protocol/lease/gate.go",
+		"permit-outlasts-release", "protocol/readlease/gate.go",
 		"t.endings.Load()",
 		"0",
 	},
@@ -553,17 +553,17 @@ var bugs = []bug{
 		"_ = reader",
 	},
 	{
-		"skip-lease-wait", "protocol/lease/lease.go",
+		"skip-lease-wait", "protocol/readlease/lease.go",
 		"if t.clock.Now() > holder.clearAt {",
 		"if true {",
 	},
 	{
-		"outstay-short-grant", "protocol/lease/lease.go",
+		"outstay-short-grant", "protocol/readlease/lease.go",
 		"latest.Add(l.Term*heldPercent/100)",
 		"latest.Add(2 * MaxTerm)",
 	},
 	{
-		"lease-never-lapses", "protocol/lease/gate.go",
+		"lease-never-lapses", "protocol/readlease/gate.go",
 		"latest < g.Until",
 		"g.Until != 0",
 	},
@@ -727,12 +727,12 @@ var bugs = []bug{
 		"_ = change",
 	},
 	{
-		"grant-after-refusal", "protocol/lease/ceiling.go",
+		"grant-after-refusal", "protocol/readlease/ceiling.go",
 		"p != nil && session > p.refusesUs",
 		"p != nil",
 	},
 	{
-		"ceiling-not-on-disk", "protocol/lease/ceiling.go",
+		"ceiling-not-on-disk", "protocol/readlease/ceiling.go",
 		"min(p.ceilings.wanted, t.ceilings.durable)",
 		"p.ceilings.wanted",
 	},
@@ -985,11 +985,11 @@ var bugs = []bug{
 		"&& last.Term >= 0, nil",
 	},
 	{
-		"forget-refusals", "protocol/lease/lease.go",
+		"forget-refusals", "protocol/readlease/lease.go",
 		"t.refuse(wire.Holder{Node: from, Session: l.Current})",
 		"_ = l",
 	},
-	{"forget-refusals", "protocol/lease/held.go", " && (session > p.metIn || p.spell.met <= by)", ""}, // either rule is enough
+	{"forget-refusals", "protocol/readlease/held.go", " && (session > p.metIn || p.spell.met <= by)", ""}, // either rule is enough
 
 	// Recovery from the loss of a majority. Only the seeds with a disaster reach these.
 	{
@@ -1239,7 +1239,7 @@ var bugs = []bug{
 		"l.Given + Revisions(LoanTerm/2)",
 	},
 	{
-		"ceiling-from-a-copy", "protocol/lease/ceiling.go",
+		"ceiling-from-a-copy", "protocol/readlease/ceiling.go",
 		" && slices.Contains(counted, p.ceilings.boot) {",
 		" {",
 	},

@@ -11,8 +11,8 @@ func init() {
 
 // oldDiskBugs weaken the rules for what an old disk has forgotten, such as those of spec/refusals.pml and spec/forgotten.pml.
 var oldDiskBugs = []bug{
-	{"grant-of-any-boot", "protocol/lease/held.go", " && (session > p.metIn || p.spell.met <= by)", ""},
-	{"sure-of-any-group", "protocol/lease/ceiling.go", "len(r.Consulted) == 0 ||", "true ||"},
+	{"grant-of-any-boot", "protocol/readlease/held.go", " && (session > p.metIn || p.spell.met <= by)", ""},
+	{"sure-of-any-group", "protocol/readlease/ceiling.go", "len(r.Consulted) == 0 ||", "true ||"},
 	{"ceiling-beyond-slack", "protocol/replica/predecessor.go", "len(down) <= plan.Slack(", "len(down) <= 1+plan.Slack("},
 	{"incoming-voter-unheard", "protocol/replica/rollback/rollback.go", "= r.Last, r.Incoming", "= r.Last, nil"},
 	{"renumber-at-once", "protocol/txn/tickets.go", "\tcase c.Clock.Now() > op.deadline:", "\tcase op != nil:\n" +

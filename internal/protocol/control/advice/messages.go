@@ -35,8 +35,8 @@ type (
 		Reading gauge.Reading
 		Load    place.Load
 		Disk    place.Disk
-		Offer   reserve.Claim // what the peer may send it without asking first, until the next LoadReport
-		Price   float64       // the share of its loop that a unit of work takes
+		Offer   reserve.Amount // what the peer may send it without asking first, until the next LoadReport
+		Price   float64        // the share of its loop that a unit of work takes
 		Traffic capacity.Report
 	}
 

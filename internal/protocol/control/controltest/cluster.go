@@ -136,7 +136,7 @@ func Load(l modeltest.Line) place.Load {
 func (c *Cluster) Reports(yield func(plan.NodeID, *advice.LoadReport) bool) {
 	for _, id := range c.Linked() {
 		l := c.Node(id)
-		report := &advice.LoadReport{Load: Load(l), Offer: reserve.Claim{CPU: l.Number("offer")}, Price: 1e-5}
+		report := &advice.LoadReport{Load: Load(l), Offer: reserve.Amount{CPU: l.Number("offer")}, Price: 1e-5}
 		report.Reading, report.Traffic.Link = gauge.Reading{Busy: l.Number("busy"), Wait: l.Number("wait"), Refusing: l.Has("refusing")}, l.Link()
 		report.Disk = place.Disk{Known: l.Has("free-mib"), Free: l.Number("free-mib") * (1 << 20)}
 		for site, rtt := range world.RTT[id/perSite] {

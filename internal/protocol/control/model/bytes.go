@@ -15,7 +15,7 @@ const (
 	// Groups come to a link until foreground traffic takes this share of it, and leave above Crowded. The gap
 	// keeps them from coming and going.
 	Admitted, Crowded = 0.85, 0.93
-	// A group claims twice what it would add, but no more than this share of the link besides. So the last of
+	// A group reserves twice what it would add, but no more than this share of the link besides. So the last of
 	// the room goes to small groups, whose bytes are likely to be worth more.
 	greatestMargin = 0.08
 	// What it would add to a site's outgoing traffic must fit this many times over. A replica behind a full link is
@@ -59,15 +59,15 @@ func (p Pipe) Room() float64 {
 	return Admitted*p.Capacity - p.Used
 }
 
-// Claim returns the room that it takes in each direction to go from one transfer to another.
-func (l Link) Claim(from, to Transfer) (claim Transfer) {
+// RoomFor returns the room that it takes in each direction to go from one transfer to another.
+func (l Link) RoomFor(from, to Transfer) (room Transfer) {
 	if added := to.In - from.In; added > 0 && l.In.Known() {
-		claim.In = added + min(added, greatestMargin*l.In.Capacity)
+		room.In = added + min(added, greatestMargin*l.In.Capacity)
 	}
 	if added := to.Out - from.Out; added > 0 && l.Out.Known() {
-		claim.Out = surge * added
+		room.Out = surge * added
 	}
-	return claim
+	return room
 }
 
 // Slight reports whether so many bytes a second make no difference to the pipe.
@@ -190,8 +190,8 @@ func (m *Model) Fits(c Choice) bool {
 	}
 	for site, t := range m.Transfers(c) {
 		link := m.World.Links[site]
-		claim := link.Claim(m.Demand.Present[site], t)
-		if claim.In > max(link.In.Room(), 0) || claim.Out > max(link.Out.Room(), 0) {
+		room := link.RoomFor(m.Demand.Present[site], t)
+		if room.In > max(link.In.Room(), 0) || room.Out > max(link.Out.Room(), 0) {
 			return false
 		}
 	}

@@ -2,7 +2,7 @@
 //
 // Leaders decide alone, from reports that are a second or two old, and tend to reach the same answer at
 // the same moment. So before a change that adds load to a site, a leader asks the node that holds the
-// group's replica there. That node's Book grants the Claim if it fits beside what is measured and what
+// group's replica there. That node's Book grants the Amount if it fits beside what is measured and what
 // has been granted too recently to be measured. The leader follows its request on a Ticket.
 //
 // Nothing is ever released: a grant counts for a fixed time, after which either the measurements show
@@ -24,18 +24,18 @@ const (
 	// over fadeTime, about as the moving averages of the measurements take it in.
 	holdTime, fadeTime = 1500 * time.Millisecond, 1500 * time.Millisecond
 
-	// maxGrants bounds a Book. Past it, claims are refused and notices are dropped.
+	// maxGrants bounds a Book. Past it, requests are refused and notices are dropped.
 	maxGrants = 1 << 14
 )
 
-// A Claim is an amount of load, or of room for it.
-type Claim struct {
+// An Amount is some load, or of room for it.
+type Amount struct {
 	CPU     float64 // a share of one node's loop
 	In, Out float64 // bytes a second, between the whole site and all others
 }
 
 // Code implements codec.Value. Unlimited room arrives as a very large number.
-func (c *Claim) Code(coder *codec.Coder) {
+func (c *Amount) Code(coder *codec.Coder) {
 	const largest = 1e18
 	for i, amount := range []*float64{&c.CPU, &c.In, &c.Out} {
 		finite := min(*amount, largest)
@@ -47,30 +47,30 @@ func (c *Claim) Code(coder *codec.Coder) {
 }
 
 // Plus returns c and some multiple of other.
-func (c Claim) Plus(times float64, other Claim) Claim {
-	return Claim{c.CPU + times*other.CPU, c.In + times*other.In, c.Out + times*other.Out}
+func (c Amount) Plus(times float64, other Amount) Amount {
+	return Amount{c.CPU + times*other.CPU, c.In + times*other.In, c.Out + times*other.Out}
 }
 
 // Times returns a multiple of c.
-func (c Claim) Times(times float64) Claim { return Claim{}.Plus(times, c) }
+func (c Amount) Times(times float64) Amount { return Amount{}.Plus(times, c) }
 
-// Fits reports whether there is room for the claim. A resource that it does not add to may be overdrawn.
-func (c Claim) Fits(room Claim) bool {
+// Fits reports whether there is room for the amount. A resource that it does not add to may be overdrawn.
+func (c Amount) Fits(room Amount) bool {
 	return c.CPU <= max(room.CPU, 0) && c.In <= max(room.In, 0) && c.Out <= max(room.Out, 0)
 }
 
-// A Request is one group's claim.
+// A Request is one group's amount.
 type Request struct {
-	Group plan.GroupID
-	Claim Claim
-	Taken bool    // the load is on its way, so it is to be counted and needs no answer
-	Spare float64 // the CPU that must still be free afterwards, for a change that is worth little
+	Group  plan.GroupID
+	Amount Amount
+	Taken  bool    // the load is on its way, so it is to be counted and needs no answer
+	Spare  float64 // the CPU that must still be free afterwards, for a change that is worth little
 }
 
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &r.Group)
-	codec.Struct(c, 2, &r.Claim)
+	codec.Struct(c, 2, &r.Amount)
 	codec.Bool(c, 3, &r.Taken)
 	codec.Float(c, 4, &r.Spare)
 }
@@ -79,14 +79,14 @@ func (r *Request) Code(c *codec.Coder) {
 type Reply struct {
 	Group   plan.GroupID
 	Granted bool
-	Claim   Claim // what was granted, or else the room that there is
+	Amount  Amount // what was granted, or else the room that there is
 }
 
 // Code implements codec.Value.
 func (r *Reply) Code(c *codec.Coder) {
 	codec.Uint(c, 1, &r.Group)
 	codec.Bool(c, 2, &r.Granted)
-	codec.Struct(c, 3, &r.Claim)
+	codec.Struct(c, 3, &r.Amount)
 }
 
 // A Book holds the grants that a node's measurements do not yet show: its own, and those that the
@@ -94,17 +94,17 @@ func (r *Reply) Code(c *codec.Coder) {
 type Book struct{ grants []grant }
 
 type grant struct {
-	group plan.GroupID
-	claim Claim
-	at    clock.Instant
+	group  plan.GroupID
+	amount Amount
+	at     clock.Instant
 }
 
 // Room returns what is left of the measured room once the grants are counted.
-func (b *Book) Room(now clock.Instant, measured Claim) Claim {
+func (b *Book) Room(now clock.Instant, measured Amount) Amount {
 	b.grants = slices.DeleteFunc(b.grants, func(g grant) bool { return now.Sub(g.at) >= holdTime+fadeTime })
 	for _, g := range b.grants {
 		faded := max(now.Sub(g.at)-holdTime, 0).Seconds() / fadeTime.Seconds()
-		measured = measured.Plus(faded-1, g.claim)
+		measured = measured.Plus(faded-1, g.amount)
 	}
 	return measured
 }
@@ -112,7 +112,7 @@ func (b *Book) Room(now clock.Instant, measured Claim) Claim {
 // Decide answers some requests, in order. A group has one grant at most, so asking again replaces it,
 // and a refusal ends it. Of several requests for one group only the last is heeded, and the others get
 // zero replies.
-func (b *Book) Decide(now clock.Instant, requests []Request, measured Claim) []Reply {
+func (b *Book) Decide(now clock.Instant, requests []Request, measured Amount) []Reply {
 	last := make(map[plan.GroupID]int, len(requests))
 	for i, r := range requests {
 		last[r.Group] = i
@@ -123,16 +123,16 @@ func (b *Book) Decide(now clock.Instant, requests []Request, measured Claim) []R
 	})
 	room, replies := b.Room(now, measured), make([]Reply, len(requests))
 	for i, r := range requests {
-		usable := room.Plus(-1, Claim{CPU: r.Spare})
+		usable := room.Plus(-1, Amount{CPU: r.Spare})
 		switch {
 		case last[r.Group] != i:
 		case len(b.grants) == maxGrants:
 			replies[i] = Reply{Group: r.Group}
-		case r.Taken || r.Claim.Fits(usable):
-			b.grants, room = append(b.grants, grant{r.Group, r.Claim, now}), room.Plus(-1, r.Claim)
-			replies[i] = Reply{Group: r.Group, Granted: true, Claim: r.Claim}
+		case r.Taken || r.Amount.Fits(usable):
+			b.grants, room = append(b.grants, grant{r.Group, r.Amount, now}), room.Plus(-1, r.Amount)
+			replies[i] = Reply{Group: r.Group, Granted: true, Amount: r.Amount}
 		default:
-			replies[i] = Reply{Group: r.Group, Claim: usable}
+			replies[i] = Reply{Group: r.Group, Amount: usable}
 		}
 	}
 	invariant.Check(len(b.grants) <= maxGrants, "a book is bounded")

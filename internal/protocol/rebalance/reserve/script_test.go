@@ -24,7 +24,7 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	now      clock.Instant
-	measured reserve.Claim
+	measured reserve.Amount
 	book     reserve.Book
 	tickets  [4]reserve.Ticket
 }
@@ -32,11 +32,11 @@ type script struct {
 func (s *script) run(c modeltest.Line, _ []modeltest.Line) string {
 	switch c.Name {
 	case "start":
-		*s = script{now: clock.Instant(time.Hour), measured: reserve.Claim{CPU: c.Number("room")}}
+		*s = script{now: clock.Instant(time.Hour), measured: reserve.Amount{CPU: c.Number("room")}}
 		return ""
 	case "want":
 		group := plan.GroupID(c.Number("group"))
-		return s.want(reserve.Request{Group: group, Claim: reserve.Claim{CPU: c.Number("cpu")}, Spare: c.Number("spare")}, c.Has("lost"))
+		return s.want(reserve.Request{Group: group, Amount: reserve.Amount{CPU: c.Number("cpu")}, Spare: c.Number("spare")}, c.Has("lost"))
 	case "advance":
 		s.now = s.now.Add(c.Duration("by"))
 		return fmt.Sprintf("room: %.0f", s.book.Room(s.now, s.measured).CPU)
@@ -47,14 +47,14 @@ func (s *script) run(c modeltest.Line, _ []modeltest.Line) string {
 func (s *script) want(request reserve.Request, lost bool) string {
 	var out strings.Builder
 	ticket := &s.tickets[request.Group]
-	if ticket.Ask(s.now, request.Claim) {
+	if ticket.Ask(s.now, request.Amount) {
 		out.WriteString("asks; ")
 		if !lost {
 			reply := s.book.Decide(s.now, []reserve.Request{sent(request)}, s.measured)[0]
 			ticket.Hear(s.now, sent(reply))
 		}
 	}
-	return out.String() + []string{"granted", "pending", "refused"}[ticket.Status(s.now, request.Claim)]
+	return out.String() + []string{"granted", "pending", "refused"}[ticket.Status(s.now, request.Amount)]
 }
 
 // sent returns a value as another node would decode it.

@@ -12,11 +12,11 @@ const (
 	askEvery = 500 * time.Millisecond
 	// refusalTime is how long a refusal stands. A node that is silent for as long is taken to have refused.
 	refusalTime = 2 * time.Second
-	// growth is by how much a claim may outgrow its grant, so that rising traffic is not always a step ahead.
+	// growth is by how much an amount may outgrow its grant, so that rising traffic is not always a step ahead.
 	growth = 1.25
 )
 
-// A Status is how far a claim has come.
+// A Status is how far an amount has come.
 type Status uint8
 
 // The statuses, best first.
@@ -34,13 +34,13 @@ type Ticket struct {
 	reply    Reply
 }
 
-// Status says whether the last answer covers a claim. A refusal holds only for claims that would not
+// Status says whether the last answer covers an amount. A refusal holds only for amounts that would not
 // have fitted either, so a group can try a plan that needs less.
-func (t *Ticket) Status(now clock.Instant, claim Claim) Status {
+func (t *Ticket) Status(now clock.Instant, amount Amount) Status {
 	switch {
-	case t.Refusing(now) && !claim.Fits(t.reply.Claim):
+	case t.Refusing(now) && !amount.Fits(t.reply.Amount):
 		return Refused
-	case t.reply.Granted && now.Sub(t.answered) < holdTime && claim.Fits(t.reply.Claim.Times(growth)):
+	case t.reply.Granted && now.Sub(t.answered) < holdTime && amount.Fits(t.reply.Amount.Times(growth)):
 		return Granted
 	}
 	return Pending
@@ -51,15 +51,15 @@ func (t *Ticket) Refusing(now clock.Instant) bool {
 	return t.answered != 0 && !t.reply.Granted && now.Sub(t.answered) < refusalTime
 }
 
-// Ask reports whether a request for a claim should be sent now, and if so takes it as sent.
-func (t *Ticket) Ask(now clock.Instant, claim Claim) bool {
+// Ask reports whether a request for an amount should be sent now, and if so takes it as sent.
+func (t *Ticket) Ask(now clock.Instant, amount Amount) bool {
 	if now.Sub(t.asked) > refusalTime { // it had stopped asking, so the silence says little
 		t.silent = 0
 	}
 	if t.silent != 0 && now.Sub(t.silent) >= refusalTime {
 		t.Hear(now, Reply{})
 	}
-	status := t.Status(now, claim)
+	status := t.Status(now, amount)
 	awaited := t.silent != 0 || status == Granted
 	if status == Refused || awaited && now.Sub(t.asked) < askEvery {
 		return false

@@ -1,4 +1,4 @@
-package lease_test
+package readlease_test
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -42,7 +42,7 @@ type script struct {
 }
 
 type scriptNode struct {
-	*lease.Table
+	*readlease.Table
 	clock     *clock.Clock
 	syncCount uint64
 	disk      []wire.Holder
@@ -147,7 +147,7 @@ func (s *script) advance(d time.Duration) { s.clock.Advance(s.clock.Now().Add(d)
 func (s *script) start(count int) {
 	s.nodes = make(map[plan.NodeID]*scriptNode)
 	for id := plan.NodeID(1); int(id) <= count; id++ {
-		s.replicas, s.nodes[id] = s.replicas.With(id), &scriptNode{Table: lease.New(id, &s.clock, nil), clock: &s.clock}
+		s.replicas, s.nodes[id] = s.replicas.With(id), &scriptNode{Table: readlease.New(id, &s.clock, nil), clock: &s.clock}
 		s.nodes[id].begin(true)
 	}
 	s.advance(time.Second)
@@ -159,7 +159,7 @@ func (s *script) reboot(id plan.NodeID, oldDisk bool) {
 		n.disk, n.ceiling = nil, 0
 	}
 	n.reboots++
-	n.Table = lease.New(id, &s.clock, n.disk)
+	n.Table = readlease.New(id, &s.clock, n.disk)
 	n.Inherit(n.ceiling)
 	for _, other := range s.replicas.Without(id) {
 		s.nodes[other].Rebooted(id, n.syncCount)

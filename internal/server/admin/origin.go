@@ -13,9 +13,9 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 )
 
-// Guard keeps other web pages from using the API through an operator's browser, which can reach
+// SameOriginOnly keeps other web pages from using the API through an operator's browser, which can reach
 // loopback and may hold an admin certificate.
-func Guard(hosts []string, next http.Handler) http.Handler {
+func SameOriginOnly(hosts []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("X-Frame-Options", "DENY")

@@ -33,7 +33,7 @@ func testInputsAndErrands(t *testing.T) {
 				l.tasks <- func(*host.Host) {
 					taken++
 					l.tasks <- func(*host.Host) { l.config.Errands.Go(errands.Done) }
-					l.arrived() // which finds the turn taken
+					l.arrived() // which finds that the host has an owner
 				}
 				l.arrived()
 			}()

@@ -1,10 +1,10 @@
-package lease_test
+package readlease_test
 
 import (
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/protocol/lease"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/readlease"
 )
 
 // Nodes 2, 3 and 4 of five refuse the session. But nodes 2 and 3 have forgotten that when they are asked, and node 4 is
@@ -23,7 +23,7 @@ func TestAHolderCountsALaterBootOnlyOnceEveryReplicaHasVouched(t *testing.T) {
 	forget(3)
 	s.rounds(2, plan.Nodes{1, 3, 4, 5})
 	s.nodes[4].Evict(reader, 1)
-	s.advance(2 * lease.MaxTerm)
+	s.advance(2 * readlease.MaxTerm)
 	forget(2)
 	if s.rounds(1, plan.Nodes{1, 2, 3, 5}); holder.Holds(1, s.replicas) {
 		t.Error("a session that three of five have refused holds a lease")
@@ -40,7 +40,7 @@ func TestALeaseLastsThroughRestartsInTurn(t *testing.T) {
 	s.nodes[2].begin(true)
 	s.rounds(2, s.replicas)
 	s.reboot(3, false)
-	s.advance(2 * lease.MaxTerm)
+	s.advance(2 * readlease.MaxTerm)
 	if s.rounds(2, plan.Nodes{1, 2}); !s.nodes[reader].Holds(1, s.replicas) {
 		t.Error("the lease has lapsed while node 3 starts")
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 // This file is who runs the iterations. Most are so short that waking a thread for one, and more to write what it has sent,
-// would cost as much as it does. So while they are short, the poller that reads the peers' packets takes the turn after
+// would cost as much as it does. So while they are short, the poller that reads the peers' packets becomes the owner after
 // its round, and runs the errands afterwards. With no poller, whoever brings a packet, a sync or a finished job does. While they
-// are long, the loop's own goroutine takes every turn. See journal/wake-ups.md and journal/pollers.md.
+// are long, the loop's own goroutine runs every iteration. See journal/wake-ups.md and journal/pollers.md.
 
 // shortIteration is the mean length up to which iterations count as short.
 const shortIteration = 300 * time.Microsecond
@@ -27,7 +27,7 @@ func (l *Loop) run() {
 	ticker := time.NewTicker(host.TickInterval)
 	for l.Err() == nil {
 		l.wanted.Store(true)
-		for l.wanted.Load() && l.takeTurn() {
+		for l.wanted.Load() && l.tryIterate() {
 		}
 		select {
 		case <-l.wake:
@@ -35,7 +35,7 @@ func (l *Loop) run() {
 		}
 	}
 	ticker.Stop()
-	l.turn.Lock() // for good
+	l.owner.Lock() // for good
 	l.timer.Stop()
 	l.host.StopReads()
 	close(l.stopped)
@@ -71,19 +71,19 @@ func (l *Loop) arrived() {
 func (l *Loop) lend() {
 	if !l.short.Load() {
 		l.nudge()
-	} else if l.wanted.Store(true); l.takeTurn() && l.wanted.Load() {
+	} else if l.wanted.Store(true); l.tryIterate() && l.wanted.Load() {
 		l.Wake()
 	}
 }
 
-// takeTurn runs an iteration, unless the loop has halted or another goroutine has the turn. Whoever has had a turn must
+// tryIterate runs an iteration, unless the loop has halted or another goroutine is the owner. Whoever has been the owner must
 // then look at wanted, since those who found it taken have left their inputs.
-func (l *Loop) takeTurn() bool {
-	if !l.turn.TryLock() {
+func (l *Loop) tryIterate() bool {
+	if !l.owner.TryLock() {
 		return false
 	}
 	if l.Err() != nil {
-		l.turn.Unlock()
+		l.owner.Unlock()
 		return false
 	}
 	if l.short.Load() {
@@ -94,7 +94,7 @@ func (l *Loop) takeTurn() bool {
 		l.wanted.Store(true)
 	}
 	errands := l.config.Errands.Take(make([]func(), 0, 4))
-	l.turn.Unlock()
+	l.owner.Unlock()
 	for _, errand := range errands {
 		errand()
 	}

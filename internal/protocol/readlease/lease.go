@@ -1,4 +1,4 @@
-// Package lease lets a reader know that no write can be acknowledged without it, and lets a leader know when a silent
+// Package readlease lets a reader know that no write can be acknowledged without it, and lets a leader know when a silent
 // reader need no longer be waited for.
 //
 // Leases are between nodes, so an idle group costs nothing. A plan names a reader together with a session of its node.
@@ -22,7 +22,7 @@
 // The one assumption is that no two nodes' monotonic clocks differ in rate by more than 5%, and that one of a holder's
 // two clocks keeps running while it is paused or frozen. A lease lapses as soon as either says so (clock.Latest). A
 // grantor goes by its monotonic clock alone, so no wall clock can end a grant early.
-package lease
+package readlease
 
 import (
 	"cmp"
