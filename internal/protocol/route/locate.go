@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
-	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -17,7 +16,9 @@ const strangersAsked = 4
 type search struct {
 	at    clock.Instant // of the last one
 	key   string
-	asked int // counts the strangers asked
+	group plan.GroupID // that was then thought to have that key,
+	epoch plan.Epoch   // and as of when
+	asked int          // counts the strangers asked
 }
 
 // Locate asks where a key is: of this node's peers in its site, of one in each other site, and of a
@@ -30,13 +31,13 @@ func (r *Router) Locate(key string) {
 		r.held.sought = cmp.Or(r.held.sought, key)
 		return
 	}
-	members, since := r.Peers.Membership(), r.Clock.Since(r.search.at)
-	if since < pause || keys.System.Contains(key) && since < members.Spaced(pause) { // all the members may be seeking that group
+	if !r.searchDue() {
 		return
 	}
 	r.search.at = r.Clock.Now()
+	members := r.Peers.Membership()
 	linked := r.Peers.Linked()
-	_, known := r.Directory.Lookup(key)
+	group, known := r.Directory.Lookup(key)
 	question, asked := &wire.Locate{Key: key, Known: known}, make(map[plan.Site]bool)
 	for i := range linked {
 		id := linked[(i+int(r.search.at/1e6))%len(linked)] // not the same ones each time
@@ -53,5 +54,17 @@ func (r *Router) Locate(key string) {
 			r.Out.Send(others[(r.search.asked+int(r.Self))%len(others)], wire.Client, question)
 		}
 	}
-	r.search.key = key
+	r.search.key, r.search.group, r.search.epoch = key, group.Group, group.Epoch
+}
+
+// searchDue spaces out the searches that bring no news, by the size of the cluster. They come when nodes are late, and
+// each dials more strangers, which makes those later still. See journal/bug-lease-stampede.md.
+func (r *Router) searchDue() bool {
+	since := r.Clock.Since(r.search.at)
+	if since < pause {
+		return false
+	}
+	now, _ := r.Directory.Lookup(r.search.key)
+	news := now.Group != r.search.group || now.Epoch != r.search.epoch
+	return news || since >= r.Peers.Membership().Spaced(pause)
 }
