@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"io"
 	"net/http"
 	"slices"
@@ -25,7 +24,7 @@ const pollInterval = 50 * time.Millisecond
 
 var adminClient = &http.Client{
 	Timeout:   10 * time.Second,
-	Transport: &http.Transport{TLSClientConfig: certs.Trial(certs.Admin), DisableKeepAlives: true},
+	Transport: &http.Transport{DisableKeepAlives: true},
 }
 
 // boot brings up every node, and founds the cluster if there is none yet.
@@ -227,7 +226,7 @@ func (l *Lab) checkUp(n *node) error {
 }
 
 func get(ctx context.Context, addr, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, certs.TrialScheme()+addr+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"os"
 	"strings"
 	"sync"
@@ -119,9 +118,6 @@ func (l *Lab) argsLocked(n *node) []string {
 	}
 	if l.layout.Survive != "" {
 		args = append(args, "--survive", l.layout.Survive)
-	}
-	if certs.TrialDir != "" {
-		args = append(args, "--certs", certs.TrialDir)
 	}
 	if l.opts.NamedPeers {
 		args = append(args, "--advertise-peer", n.peerName())

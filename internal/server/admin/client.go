@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"io"
 	"net"
 	"net/http"
@@ -136,9 +135,6 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 }
 
 func (c Client) newRequest(ctx context.Context, method, path string, body []byte) (*http.Request, error) {
-	if c.TLS == nil {
-		c.TLS = certs.Trial(certs.Admin)
-	}
 	base := "http://" + c.Addr
 	if c.TLS != nil {
 		base = "https://" + c.Addr

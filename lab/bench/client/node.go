@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,7 +37,7 @@ func (n *node) healthy() bool { return n.conn.Load() != nil && !n.avoided.Load()
 func (n *node) keepConnected(ctx context.Context) {
 	for ctx.Err() == nil {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := unary.DialTLS(dialing, n.address, certs.Trial(certs.Client, "h2"))
+		conn, err := unary.Dial(dialing, n.address)
 		cancel()
 		if err == nil {
 			context.AfterFunc(ctx, conn.Close)

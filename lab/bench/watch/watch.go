@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"github.com/shapeshift-kv/shapeshift/internal/network/certs"
 	"io"
 	"net/http"
 	"slices"
@@ -62,7 +61,7 @@ type switchID struct {
 func New(targets []Target, start time.Time) *Watcher {
 	w := &Watcher{
 		start:    start,
-		http:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: certs.Trial(certs.Admin), DisableCompression: true}},
+		http:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{DisableCompression: true}},
 		switches: map[switchID]report.Switch{},
 	}
 	for _, t := range targets {
@@ -87,7 +86,7 @@ func (w *Watcher) Poll(ctx context.Context) {
 }
 
 func (w *Watcher) get(ctx context.Context, n *node, path string, read func(*node, io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, certs.TrialScheme()+n.Admin+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Admin+path, nil)
 	if err != nil {
 		return err
 	}
