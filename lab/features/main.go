@@ -68,16 +68,17 @@ func run(binaries []string) error {
 		stores = append(stores, s)
 	}
 	printHeading(binaries)
+	var failures []error
 	// Backups come first, while the stores hold the same keys and no history.
 	for _, r := range slices.Concat(commands(), requests("grpc"), requests("json")) {
 		if !wanted.MatchString(r.name) {
 			continue
 		}
 		if err := r.print(stores); err != nil {
-			return fmt.Errorf("%s: %w", r.name, err)
+			failures = append(failures, fmt.Errorf("%s: %w", r.name, err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func printHeading(binaries []string) {
