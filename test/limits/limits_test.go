@@ -134,22 +134,26 @@ func TestScansEndWhenTheirClientLeaves(t *testing.T) {
 	const scans = 1000
 	s := startAlone(t)
 	s.fill("many", 200_000, 8)
-	count := all("many")
-	count.CountOnly = true
+	newest := all("many") // a count would be remembered, but this must pass every key each time
+	newest.SortTarget, newest.SortOrder, newest.Limit = pb.RangeRequest_MOD, pb.RangeRequest_DESCEND, 1
+	scan := func() {
+		_, err := s.Range(t.Context(), newest)
+		s.must(err)
+	}
 	each := s.cpu(func() {
 		for range 10 {
-			s.count(count)
+			scan()
 		}
 	}) / 10
 
 	ctx, leave := context.WithCancel(t.Context())
-	s.ignore(ctx, 0, count, scans)
+	s.ignore(ctx, 0, newest, scans)
 	labtest.Eventually(t, time.Minute, "the scans are queued", func() bool {
 		return s.metric(0, "shapeshift_requests_in_flight") >= scans/2
 	})
 	leave()
 	// Scans are served in order, so this one ends after all those that were left.
-	if after := s.cpu(func() { s.count(count) }); after > each*scans/8 {
+	if after := s.cpu(scan); after > each*scans/8 {
 		t.Errorf("the node made about %.0f more scans", after/each)
 	}
 }
