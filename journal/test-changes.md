@@ -1108,3 +1108,9 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | test | the change | a second model |
 | --- | --- | --- |
 | `bench --audit-written` | It had 256 reads in flight, which [overloaded small machines](rehearsals.md). It now has 32 to 1,024, within 4 MiB, and goes on past up to 256 rows that it cannot read. Each read has the same deadline and check, and one unread row still fails the run. | Not yet read. |
+
+## Since 1b7a7205: counts that are kept
+
+| test | the change | a second model |
+| --- | --- | --- |
+| `limits.TestScansEndWhenTheirClientLeaves` | It queued 1,000 counts of one range. Those are now answered from a kept count, so nothing queued and it gave up. It now asks for the newest key of that range, which passes every key each time. Its sizes, waits and limit are the same. It fails if a call is not told that its client has left. It passes if only the pool of reads ignores withdrawals; the old form was not tried against that. | Not yet read. |
