@@ -205,6 +205,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [cost-of-v0.2.1](cost-of-v0.2.1.md) | What the fixes since 74f1ac49 cost it. |
 | [night-with-few-logs](night-with-few-logs.md) | The whole benchmark against 1b7a7205, when its night could still collapse. |
 | [night-after-cheaper-moves](night-after-cheaper-moves.md) | The whole day against 1b7a7205, once moves no longer fill the disk: every run. |
+| [night-settings](night-settings.md) | A slower day that was the host's; settings of the night, and rules against drifting leaders, that gained nothing. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job beside its limit, phase by phase, and what holds the nodes back. |
 | [day-ledger](day-ledger.md) | The measured day against the simulated one, by phase and stream; why a get was left as it is. |
 | [five-large-nodes](five-large-nodes.md) | Why five nodes collapsed at 1.5 times the rate: the unforked part of the loop, and then the generator. |
