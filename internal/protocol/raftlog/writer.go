@@ -280,7 +280,11 @@ func (w *Writer) Next(inRollbackCheck bool) (wal.Batch, bool) {
 	for _, r := range w.next.Records {
 		size += r.size()
 	}
-	data := codec.Append(slices.Grow(w.spare[:0], size), &w.next)
+	buffer := w.spare[:0]
+	if cap(buffer) < size { // to grow it would copy the last batch
+		buffer = make([]byte, 0, size+size/8)
+	}
+	data := codec.Append(buffer, &w.next)
 	if cap(data) <= maxSpareBytes {
 		w.spare = data
 	}
