@@ -249,7 +249,7 @@ func (s *shedder) threadLimit() float64 {
 
 // queueing reports whether work is waiting for the node's loop.
 func (s *shedder) queueing() bool {
-	return s.load.busy > pressed && s.view.Queueing() || s.view.Refusing()
+	return s.load.busy > saturated && s.view.Queueing() || s.view.Refusing()
 }
 
 // threadShare returns one thread's share of the node's work, or infinity if it has only one.
