@@ -167,6 +167,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | --- | --- |
 | [event-loop](event-loop.md) | One goroutine runs a node's protocol; who waits when a queue is full; how syncs are spaced. |
 | [forked-steps](forked-steps.md) | A busy node runs its replicas on several threads, by fork and join, and not in loops of their own. |
+| [full-loop](full-loop.md) | Fewer barriers do not relieve a full loop; a cheaper backlog, less work on one thread, and a load that counts the longest task. |
 | [turn-order](turn-order.md) | An iteration of the event loop syncs and sends before it applies; ten other changes were measured, and lost. |
 | [wake-ups](wake-ups.md) | Whoever brings an input runs a short iteration; the day's fixed costs, and what did not cut them. |
 | [pollers](pollers.md) | Two threads read a node's connections as coroutines, so a packet wakes one thread and not two; a ledger of one operation. |

@@ -2,6 +2,7 @@
 
 **Summary.** At night Pebble took 16% of the nodes' CPU. Its dearest parts were finding each row's place in the memtable, and rewriting keys in compactions. Neither is about values.
 The store now hands Pebble a thousand rows at a time, in key order. Compacting six flushes together was tried and undone. Writing a value only once would save less than those two together, so it is still not built.
+It has since come to [list its values, in larger batches](full-loop.md#a-cheaper-write).
 
 ## Inserts
 

@@ -1114,3 +1114,10 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | test | the change | a second model |
 | --- | --- | --- |
 | `limits.TestScansEndWhenTheirClientLeaves` | It queued 1,000 counts of one range. Those are now answered from a kept count, so nothing queued and it gave up. It now asks for the newest key of that range, which passes every key each time. Its sizes, waits and limit are the same. It fails if a call is not told that its client has left. It passes if only the pool of reads ignores withdrawals; the old form was not tried against that. | Not yet read. |
+
+## Since 1b7a7205: a full loop
+
+| test | the change | a second model |
+| --- | --- | --- |
+| `TestASortedBacklogKeepsTheLastWriteOfARow`, the tests of `loop`'s helpers, and that of `permit`'s marks | They follow a renamed field and new arguments. Their assertions are the same. | Not read. |
+| The benchmarks of `mvcc` | Each put has a value of its own, since a store now keeps the one that it is given. That adds a copy to their times. | Not read. |
