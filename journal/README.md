@@ -74,6 +74,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [missing-copies](missing-copies.md) | One function says which of a group's copies are missing and why, for the commands, the metrics and the dashboard. |
 | [changing-voters](changing-voters.md) | One rule bounds every change of voters and replicas, so a wrong goal or an unmounted disk costs only a wait. |
 | [failover](failover.md) | How a failover was cut to under 0.7 s, without suspecting anybody sooner. |
+| [losing-the-hub](losing-the-hub.md) | Why losing the central site at night can hold requests for over 2 s: a successor that is short of processor time. |
 | [ailing](ailing.md) | A node judges its own disk; nodes that are slow, flapping or partly cut off count as degraded, and are routed around. |
 | [old-disks](old-disks.md) | A restarted voter may have been restored from an old disk, so it recovers from the other voters, or waits for them. |
 | [warm-restarts](warm-restarts.md) | A process that restarts on a machine that stayed up needs only a majority, and no copy of its disk can pass for it. |
