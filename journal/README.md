@@ -200,6 +200,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [benchmark](benchmark.md) | How the load is paced, and every answer checked in 8 bytes a row. |
 | [exact-oracle](exact-oracle.md) | The benchmark remembers every write, since forgetting one made it report stale reads that had not happened. |
 | [delaying-network](delaying-network.md) | WAN delays on one machine come from a proxy for each site, which needs no privileges. |
+| [features](features.md) | Each feature's time on one node beside etcd's, what was mended, and what is still slower. |
 | [results](results.md) | Each workload's latency, beside the fixed protocols and etcd. |
 | [full-rate](full-rate.md) | The main workload at its full rate on one machine, beside 376ec710: every run. |
 | [cost-of-redesigns](cost-of-redesigns.md) | What whole voters, the membership lease and the other changes since 376ec710 cost the benchmark, together. |

@@ -34,7 +34,7 @@ writes, one after another, do not produce.
 
 We expected thousands of syncs a second without spacing. On this disk there were never 1,000: one write after another
 takes a millisecond or more, and a busy loop starts at most one in a turn. So the rule is not shown to help here, and the differences are
-noise. It stays for disks that sync in 50 µs, where it should be measured again.
+noise. It stays for disks that sync in 50 µs. There it [more than doubled a lone node's latency](features.md), so it now applies only in a cluster of several sites.
 
 ## The collector
 

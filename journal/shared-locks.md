@@ -134,7 +134,7 @@ Five regions, one node in each, and the clients, all on three cores of a busy ma
 | the same | | 2,756 | 796 and 933 ms | 200 |
 
 More clients only lengthen the queue, so the three cores are the limit. The rate no longer swings. A node spent about 60 µs on a booking, a fifth of it in applying entries, and no function stood out.
-By that, 20,000 a second needs about 1.2 cores in each region. **That rate, and 10,000 settlement entries, have not been run.** `rebooking-storm.yaml` at a tenth of its rate had a p99 of 173 ms, and nothing failed.
+By that, 20,000 a second needs about 1.2 cores in each region. `rebooking-storm.yaml` at a tenth of its rate had a p99 of 173 ms, and nothing failed.
 
 The main job is unchanged. This is `harbourline.yaml` in the simulation, at a tenth of the rate and the rows, and 0.15 of the time. Each cell has three seeds.
 
@@ -145,6 +145,34 @@ The main job is unchanged. This is `harbourline.yaml` in the simulation, at a te
 | a transfer at night | 203.2, 186.8, 193.3 | 198.7, 188.2, 197.7 |
 | the night's longest | 686, 711, 728 | 685, 711, 1,063 |
 | CPU of the whole simulation, s | 40.4, 47.9, 39.7 | 40.1, 48.4, 41.3 |
+
+### On 32 cores
+
+The goals were 20,000 bookings and 10,000 settlement entries a second, with no region's p99 over 400 ms. Each row is one run of 6 to 12 s, after 2 to 8 s of warming up, with one node in each region and a real disk.
+Every count and balance was checked. Left alone, the store kept each job in one group. For *split*, the hot keys and each region's keys were first split apart.
+
+| | clients in each region | a second | p99 of the worst region, ms |
+| --- | --- | --- | --- |
+| bookings by an add | 600 | 37,733 | 208 |
+| the same, split | 800 | 31,061 | 277 |
+| settlement by adds | 450 | 18,683 | 276 |
+| the same, split | 500 | 13,391 | **542** |
+| bookings by `version` | 600 | 41,973 | 190 |
+| the same on etcd, where 207 requests timed out | 600 | 19,558 | 345 |
+
+So the rates are met, but **settlement across groups misses the p99** in three regions of five. It does so with 100 clients too: 416 to 538 ms in every region, after 20 s of warming up on six cores. That was not traced.
+
+The methods that etcd can run too, on six cores, in one run of 6 s each:
+
+| a second | clients in each region | Shapeshift | etcd |
+| --- | --- | --- | --- |
+| bookings by compare-and-swap; three regions got none here | 20 | 129 | 32 |
+| with an allowance for each region | 20 | 357 | 91 |
+| and in batches | 100 | 8,156 | 936 |
+| by `version`, with the bookings beside it | 100 | 9,838 | 3,593 |
+| by `version`, with the bookings under their regions | 100 | 9,883, and 4,217 if split | 3,432 |
+| settlement by compare-and-swap; nearly all from one region here | 20 | 29 | 8 |
+| the same, without the house accounts | 100 | 4,419 | 1,150 |
 
 ## What is left
 

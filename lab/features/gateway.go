@@ -31,22 +31,18 @@ var paths = map[string]string{
 	pb.Lease_LeaseRevoke_FullMethodName:     "/v3/lease/revoke",
 	pb.Lease_LeaseKeepAlive_FullMethodName:  "/v3/lease/keepalive",
 	pb.Lease_LeaseTimeToLive_FullMethodName: "/v3/lease/timetolive",
-	pb.Auth_Authenticate_FullMethodName:     "/v3/auth/authenticate",
 	lockpb.Lock_Lock_FullMethodName:         "/v3/lock/lock",
 	lockpb.Lock_Unlock_FullMethodName:       "/v3/lock/unlock",
 }
 
 // A gateway makes gRPC's calls through the JSON API, so that one set of rows serves both.
 type gateway struct {
-	http       http.Client
-	url, token string
+	http http.Client
+	url  string
 }
 
 func newGateway(s *lone.Server) *gateway {
-	transport := &http.Transport{MaxIdleConnsPerHost: 1000, TLSClientConfig: s.TLS.Clone()}
-	if s.TLS != nil {
-		transport.TLSClientConfig.NextProtos = nil
-	}
+	transport := &http.Transport{MaxIdleConnsPerHost: 1000}
 	return &gateway{http: http.Client{Transport: transport}, url: s.URL(s.Gateway)}
 }
 
@@ -56,9 +52,6 @@ func (g *gateway) post(ctx context.Context, method string, messages ...any) (io.
 		body = append(body, must(protojson.Marshal(m.(proto.Message)))...)
 	}
 	request := must(http.NewRequestWithContext(ctx, http.MethodPost, g.url+paths[method], bytes.NewReader(body)))
-	if g.token != "" {
-		request.Header.Set("Authorization", g.token)
-	}
 	response, err := g.http.Do(request)
 	if err != nil {
 		return nil, err

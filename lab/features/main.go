@@ -68,9 +68,12 @@ func run(binaries []string) error {
 		stores = append(stores, s)
 	}
 	printHeading(binaries)
+	rows := slices.Concat(commands(), requests("grpc")) // backups come first, while the stores hold the same keys
+	if !*secure {                                       // with Auth on, etcd's gateway refuses a certificate that has a name
+		rows = append(rows, requests("json")...)
+	}
 	var failures []error
-	// Backups come first, while the stores hold the same keys and no history.
-	for _, r := range slices.Concat(commands(), requests("grpc"), requests("json")) {
+	for _, r := range rows {
 		if !wanted.MatchString(r.name) {
 			continue
 		}

@@ -90,7 +90,6 @@ func (s *store) prepare() {
 		must(first.RoleGrantPermission(ctx, user, "app/", "app0", clientv3.PermissionType(clientv3.PermReadWrite)))
 		must(first.AuthEnable(ctx))
 		config.Username, config.Password = user, password
-		s.gateway.token = must(first.Authenticate(ctx, user, password)).Token
 	}
 	for range 4 {
 		s.conns = append(s.conns, must(clientv3.New(config)))
