@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/advice"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/cut"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // Keys that are written in order all go to one group, and so to one node of each site. So the group at the front of such
@@ -50,9 +52,10 @@ func (r *splitter) spreadLoad() {
 			cells = append(cells, cut.Cell{Start: key, Number: turn + uint32(i)})
 		}
 	}
+	lead := r.node.view.Membership.SiteOf(r.replica.Plan().Goal.Leader) // or each would change sites only as the load came to it
 	for _, cell := range slices.Backward(cells) {
 		r.nextLook = now.Add(aheadTime / 2) // an order that is repeated has the cell stay where it is
-		r.node.out.command(Command{Kind: Scatter, Group: r.replica.Group(), Key: cell.Start, Turn: cell.Number})
+		r.node.out.command(Command{Kind: Scatter, Group: r.replica.Group(), Key: cell.Start, Turn: cell.Number, Lead: lead})
 		if span := r.replica.Span(); cell.Start > span.Start && cell.Start < span.End {
 			r.node.out.report(event.Event{Kind: event.SplitChosen, Group: r.replica.Group(), Reason: reason})
 		}
@@ -87,13 +90,17 @@ func (c *Controller) Placing() { c.placingUntil = c.monitor.Clock.Now().Add(plac
 
 // Scatter moves a group that this node leads to the nodes whose turn it is, unless it is too large to move
 // cheaply and no load is making it larger. See host.Host.Scatter for home. It is repeated until it reports that no more is to be done.
-func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (done bool) {
-	m := c.members[group]
+func (c *Controller) Scatter(group plan.GroupID, order *wire.Split) (done bool) {
+	m, turn, home := c.members[group], order.Turn, order.Home
 	if c.shared.settings.Manual {
 		return true
 	}
 	if m == nil || !m.Steerable() {
 		return false
+	}
+	// Several fronts keep the nodes busy anyway, and moving what each has filled would cost more than the loads themselves.
+	if g := m.Growth(); g.Total > 0 && !g.Random && c.shared.balancer.SeveralLoads() {
+		return true
 	}
 	m.wake()
 	c.Stay(group, aheadTime)
@@ -113,22 +120,24 @@ func (c *Controller) Scatter(group plan.GroupID, turn uint32, home plan.Site) (d
 	d, timing := decision{Choice: s.choice}, s.timing
 	if s.group.Sites != 0 { // it may have to leave its leader's site
 		d = conform(s)
-		if !d.made() && !s.switching {
-			d = leadFromHome(s, home)
-		}
+	}
+	if !d.made() && !s.switching && m.Growth().Total == 0 && m.Usage().TotalBytes == 0 {
+		d = leadFrom(s, cmp.Or(order.Lead, home))
+	}
+	if s.group.Sites != 0 || d.made() {
 		timing = p.retime(s, d.Choice, window{})
 	}
 	done = p.placer.Deal(&s.group, p.placer.Arrange(&s.group, d.Choice, s.spared), turn, m.Growth().Total > 0)
 	p.place(s, d, timing)
-	return done && !p.placer.Crossing() && (home == "" || !s.switching && !d.made())
+	return done && !p.placer.Crossing() && (cmp.Or(order.Lead, home) == "" || !s.switching && !d.made())
 }
 
-// leadFromHome decides on a leader in a group's home, once that is able. The load will come from there.
-func leadFromHome(s *situation, home plan.Site) decision {
-	choice, site := s.choice, s.view.World.Index(home)
+// leadFrom decides on a leader in the site that a load will come from, once that is able.
+func leadFrom(s *situation, origin plan.Site) decision {
+	choice, site := s.choice, s.view.World.Index(origin)
 	if site < 0 || site == choice.Leader || !s.model.Bounds.Leaders.Has(site) || choice.Protocol == plan.Subset {
 		return decision{Choice: choice}
 	}
 	choice.Leader, choice.Pledged = site, false
-	return decision{choice, "scatter", "it was placed around that site"}
+	return decision{choice, "scatter", "a load is expected from that site"}
 }

@@ -40,6 +40,7 @@ type Command struct {
 	Key   string
 	Nodes plan.Nodes
 	Turn  uint32
+	Lead  plan.Site // for Scatter
 }
 
 // A CommandKind says what a Command does.

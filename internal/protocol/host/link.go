@@ -50,8 +50,8 @@ func (l link) Recover(record *group.PrepareRecord, resolved func()) {
 func (l link) Opened(r control.Replica) *control.Counter { return l.node.Controller.Add(r) }
 func (l link) Removed(id plan.GroupID)                   { l.node.Controller.Remove(id) }
 
-func (l link) Scatter(group plan.GroupID, turn uint32, home plan.Site) bool {
-	return l.node.Controller.Scatter(group, turn, home)
+func (l link) Scatter(group plan.GroupID, order *wire.Split) bool {
+	return l.node.Controller.Scatter(group, order)
 }
 
 func (l link) Placing() { l.node.Controller.Placing() }

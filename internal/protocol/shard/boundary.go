@@ -102,7 +102,7 @@ type Host interface {
 	// Consult has the controller carry out its part of an order, and add to the status that is about to be the answer.
 	Consult(*wire.GroupStatus, wire.Inspect)
 	// Scatter is control.Controller.Scatter, whose result is the answer to an order.
-	Scatter(group plan.GroupID, turn uint32, home plan.Site) (done bool)
+	Scatter(plan.GroupID, *wire.Split) (done bool)
 	// Placing is control.Controller.Placing.
 	Placing()
 	// Dividing is control.Controller.Dividing, which must come before the split is applied.

@@ -39,7 +39,7 @@ func (sh *Shard) Command(c control.Command) {
 	case control.SetBackground:
 		rep.replica.Steering().SetBackground(c.Nodes)
 	case control.Scatter:
-		sh.host.Order(&wire.Split{Key: c.Key, Scatter: true, Turn: c.Turn}, OrderTimeout, func(*wire.Reply, error) {})
+		sh.host.Order(&wire.Split{Key: c.Key, Scatter: true, Turn: c.Turn, Lead: c.Lead}, OrderTimeout, func(*wire.Reply, error) {})
 	case control.Merge:
 		sh.host.Order(&wire.Merge{Key: c.Key}, OrderTimeout, func(*wire.Reply, error) {})
 	}

@@ -47,7 +47,7 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 		if state.Span.Start != order.Key || state.Frozen() {
 			rep.replica.Steering().Split(order.Key)
 			rep.drain()
-		} else if !order.Scatter || rep.scatter(order.Turn, order.Home) {
+		} else if !order.Scatter || rep.scatter(order) {
 			return done
 		}
 	case *wire.Merge:
@@ -70,12 +70,12 @@ func (rep *localReplica) obey(body wire.Body) wire.Reply {
 }
 
 // scatter is Host.Scatter, once it is known whether the group is small. One that is being loaded will never be smaller.
-func (rep *localReplica) scatter(turn uint32, home plan.Site) (done bool) {
+func (rep *localReplica) scatter(order *wire.Split) (done bool) {
 	if !rep.size.Measured() && rep.size.Growth.Total() == 0 {
 		rep.size.Await()
 		return false
 	}
-	return rep.shard.host.Scatter(rep.state().ID, turn, home)
+	return rep.shard.host.Scatter(rep.state().ID, order)
 }
 
 // askNeighbourToStay is repeated for as long as a merge is wanted. The group's arrival gives its left neighbour's nodes

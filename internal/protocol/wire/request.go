@@ -109,7 +109,8 @@ type (
 	Split struct {
 		Key     string
 		Scatter bool
-		Placing bool // it is one of many, and a Scatter will follow them
+		Lead    plan.Site // with Scatter, the site to lead it from while it is empty, if that is not Home
+		Placing bool      // it is one of many, and a Scatter will follow them
 		Turn    uint32
 		Home    plan.Site // with Scatter, the site to keep it around, if its policy limits its copies
 	}

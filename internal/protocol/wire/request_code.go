@@ -149,6 +149,7 @@ func (b *Split) Code(c *codec.Coder) {
 	codec.Uint(c, 241, &b.Turn)
 	codec.String(c, 242, &b.Home)
 	codec.Bool(c, 243, &b.Placing)
+	codec.String(c, 244, &b.Lead)
 }
 
 // Code implements codec.Value.
