@@ -2,7 +2,9 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/server/admin"
 	"github.com/shapeshift-kv/shapeshift/internal/server/inflight"
 )
 
@@ -31,7 +34,9 @@ var parcelBounds = inflight.Bounds{Least: readers, Most: 8 * readers, Bytes: 64 
 
 type fileSource struct {
 	*restore
-	marks []bookmark // by the numbers of the pages
+	// These are by the numbers of the pages.
+	marks []bookmark
+	spans []keys.Span // from the least key of each to its greatest
 
 	reading sync.Mutex
 	in      io.ReadSeeker
@@ -53,12 +58,12 @@ func (f *fileSource) check(ctx context.Context, found func(int, contents)) error
 	if err := rewind(f.in); err != nil {
 		return err
 	}
-	f.marks = nil
+	f.marks, f.spans = nil, nil
 	var checks errgroup.Group
 	checks.SetLimit(readers)
 	s, err := scanMarked(f.in, func(p page, at bookmark) error {
 		nth := len(f.marks)
-		f.marks = append(f.marks, at)
+		f.marks, f.spans = append(f.marks, at), append(f.spans, p.span())
 		checks.Go(func() error {
 			found(nth, f.selection(nth).contentsOf(f.selection(nth).last(p)))
 			return nil
@@ -75,10 +80,11 @@ func (f *fileSource) ingest(ctx context.Context, leased bool) error {
 	if len(due) == 0 {
 		return nil
 	}
-	routes, err := f.routes(ctx, slices.Sorted(maps.Keys(due)))
+	groups, err := f.cluster.groups(ctx)
 	if err != nil {
 		return err
 	}
+	routes := f.routes(groups, slices.Sorted(maps.Keys(due)))
 	return forEach(ctx, routes, nodesAtOnce, func(ctx context.Context, r *route) error { return f.follow(ctx, r, leased) })
 }
 
@@ -88,27 +94,48 @@ type route struct {
 	groups [][]int // the numbers of the pages of each
 }
 
-// routes gives each of some pages to its leader, or to the node that was named if the leader has not answered the command.
-func (f *fileSource) routes(ctx context.Context, pages []int) ([]*route, error) {
-	c := f.cluster
-	groups, err := c.groups(ctx)
-	if err != nil {
-		return nil, err
-	}
-	routes, places := make(map[int]*route), make(map[plan.GroupID]int)
+// routes divides some pages by the way that they go.
+func (f *fileSource) routes(groups []admin.Group, pages []int) (routes []*route) {
+	ways := make(map[string]*route)
+	var last *route
+	var lastGroup plan.GroupID
 	for _, nth := range pages {
 		g := groupOf(groups, keys.User(string(f.pages[nth].First)))
-		to := max(slices.IndexFunc(c.nodes, func(n node) bool { return n.name == g.LeaderNode && n.limits.MaxRequestBytes > 0 }), 0)
-		if routes[to] == nil {
-			routes[to] = &route{via: &cluster{status: c.status, nodes: slices.Concat(c.nodes[to:to+1], c.nodes[:to], c.nodes[to+1:])}}
+		barred := f.cluster.barredFrom(f.spans[nth].Intersect(f.span()), f.sites)
+		way := fmt.Sprint(g.LeaderNode, barred)
+		if ways[way] == nil {
+			ways[way] = &route{via: f.cluster.wayTo(g.LeaderNode, barred)}
+			routes = append(routes, ways[way])
 		}
-		r := routes[to]
-		if _, seen := places[g.ID]; !seen {
-			places[g.ID], r.groups = len(r.groups), append(r.groups, nil)
+		r := ways[way]
+		if r != last || g.ID != lastGroup {
+			r.groups = append(r.groups, nil)
 		}
-		r.groups[places[g.ID]] = append(r.groups[places[g.ID]], nth)
+		r.groups[len(r.groups)-1] = append(r.groups[len(r.groups)-1], nth)
+		last, lastGroup = r, g.ID
 	}
-	return slices.Collect(maps.Values(routes)), nil
+	return routes
+}
+
+// wayTo returns the nodes to try for a parcel: its leader, and then the others, but none in a barred site. Those that have not
+// answered the command come last. If that leaves none that has, the parcel goes through the node that was named.
+func (c *cluster) wayTo(leader string, barred []plan.Site) *cluster {
+	const leads, answers, silent = 0, 1, 2
+	rank := func(n node) int {
+		switch {
+		case n.limits.MaxRequestBytes == 0:
+			return silent
+		case n.name == leader:
+			return leads
+		}
+		return answers
+	}
+	nodes := slices.DeleteFunc(slices.Clone(c.nodes), func(n node) bool { return slices.Contains(barred, n.site) })
+	slices.SortStableFunc(nodes, func(a, b node) int { return rank(a) - rank(b) })
+	if len(nodes) == 0 || rank(nodes[0]) == silent {
+		nodes = slices.Insert(nodes, 0, c.nodes[0])
+	}
+	return &cluster{status: c.status, nodes: nodes}
 }
 
 // order returns the route's pages, taking from a few groups in turn. One group is applied by one thread, and starts slowly.
@@ -158,4 +185,13 @@ func (f *fileSource) send(ctx context.Context, via *cluster, in ingest, nth int)
 		}
 	}
 	return err
+}
+
+// span returns the narrowest that has all of a page's keys.
+func (p page) span() keys.Span {
+	if len(p) == 0 {
+		return keys.Span{}
+	}
+	byKey := func(a, b record) int { return bytes.Compare(a.key, b.key) }
+	return keys.Span{Start: keys.User(string(slices.MinFunc(p, byKey).key)), End: keys.User(string(slices.MaxFunc(p, byKey).key)) + "\x00"}
 }

@@ -23,12 +23,7 @@ func (c *cluster) spread(
 ) error {
 	queues, ways := make(map[string][]stop), make(map[string]*cluster)
 	for i, span := range spans {
-		var barred []plan.Site
-		for _, site := range c.status.Sites {
-			if !sites.Permits(span, site.Name) {
-				barred = append(barred, site.Name)
-			}
-		}
+		barred := c.barredFrom(span, sites)
 		isBarred := func(n node) bool { return len(barred) < len(c.status.Sites) && slices.Contains(barred, n.site) }
 		best := c.leastBusy(queues, len(spans), suited(span.Start), isBarred)
 		if best < 0 {
@@ -92,6 +87,16 @@ func visitQueues(ctx context.Context, queues map[string][]stop, visit func(ctx c
 		}
 	}
 	return visits.Wait()
+}
+
+// barredFrom returns the sites that the policies bar from some of a span.
+func (c *cluster) barredFrom(span keys.Span, sites policy.Table) (barred []plan.Site) {
+	for _, site := range c.status.Sites {
+		if !sites.Permits(span, site.Name) {
+			barred = append(barred, site.Name)
+		}
+	}
+	return barred
 }
 
 func anyNode(string) []string { return nil }
