@@ -108,6 +108,9 @@ func (c Client) send(ctx context.Context, method, path string, body []byte, answ
 		client.Timeout += recoverTimeout
 	}
 	response, err := client.Do(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		return context.Cause(ctx)
+	}
 	if failed := new(url.Error); errors.As(err, &failed) {
 		return fmt.Errorf("no answer from %s (%w); check --admin, and give --certs if it uses TLS",
 			c.Addr, failed.Err)
