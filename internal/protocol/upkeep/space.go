@@ -6,9 +6,13 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
+// The margin is at most one in marginShare of a disk, or a small one could hold few replicas.
+const marginShare = 24
+
 // SnapshotRoom returns how many bytes of snapshots a disk may take, given how many it can before it counts as full.
 //
-// A new replica must leave the reserve alone. An essential snapshot may have half of what is free. That is one of
+// A new replica must leave the reserve alone, and a margin for the writes and compactions that go on meanwhile.
+// An essential snapshot may have half of what is free. That is one of
 // the system group, or one that replaces the node's own replica, which may have no other way to learn of deletes. The bytes
 // that it replaces will be freed, so they count as free already, until it would take three quarters of what really is.
 func SnapshotRoom(space liveness.Space, untilFull int64, essential bool, replaces int64) int64 {
@@ -18,5 +22,5 @@ func SnapshotRoom(space liveness.Space, untilFull int64, essential bool, replace
 	case essential:
 		return max(untilFull, min((space.Free+replaces)/2, space.Free/4*3))
 	}
-	return untilFull
+	return untilFull - min(space.Reserve()/2, space.Total/marginShare)
 }
