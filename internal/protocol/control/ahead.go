@@ -98,10 +98,6 @@ func (c *Controller) Scatter(group plan.GroupID, order *wire.Split) (done bool) 
 	if m == nil || !m.Steerable() {
 		return false
 	}
-	// Several fronts keep the nodes busy anyway, and moving what each has filled would cost more than the loads themselves.
-	if g := m.Growth(); g.Total > 0 && !g.Random && c.shared.balancer.SeveralLoads() {
-		return true
-	}
 	m.wake()
 	c.Stay(group, aheadTime)
 	p := c.lead(m)

@@ -22,6 +22,7 @@ package rebalance
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
@@ -87,7 +88,6 @@ type Balancer struct {
 	quota        quota
 	crossings    crossings
 	fullest      float64             // the most bytes that a neighbour holds
-	loads        float64             // how many replicas of this node and its neighbours a bulk load is filling
 	loaded       clock.Instant       // when a bulk load was last filling this node or a neighbour
 	fills        map[plan.NodeID]int // how many of the groups that it leads are getting a new replica on each node
 	placers      int                 // how many are open, which is how many groups the node leads
@@ -149,11 +149,11 @@ func (b *Balancer) Balance() {
 	}
 	b.out.Watch = append(b.out.Watch, b.neighbours...)
 	around := b.shedder.neighbourhood(b.neighbours)
-	b.fullest, b.loads, b.crossings.surveyed = 0, around.own.Loading, 0
+	b.fullest, b.crossings.surveyed = 0, 0
 	for _, n := range around.neighbours {
-		b.fullest, b.loads = max(b.fullest, n.Load.Bytes), b.loads+n.Load.Loading
+		b.fullest = max(b.fullest, n.Load.Bytes)
 	}
-	if b.loads > 0 {
+	if around.own.Loading > 0 || slices.ContainsFunc(around.neighbours, func(n place.Neighbour) bool { return n.Load.Loading > 0 }) {
 		b.loaded = b.view.Clock.Now()
 	}
 	b.quota.renew(&b.load, around.neighbours)
@@ -175,10 +175,6 @@ func (b *Balancer) Outweighs(bytes int) bool {
 
 // Loading reports whether a bulk load is filling this node or its neighbours, or has only paused.
 func (b *Balancer) Loading() bool { return b.loaded != 0 && b.view.Clock.Since(b.loaded) < time.Minute }
-
-// SeveralLoads reports whether bulk loads are filling more than two of the replicas of this node and its neighbours. One load
-// in order fills two as it passes from one to the next.
-func (b *Balancer) SeveralLoads() bool { return b.loads > 2 }
 
 // Roomy reports whether the node's disk has room for moves that only tidy up.
 func (b *Balancer) Roomy() bool { return b.load.disk.Roomy(b.load.total) }

@@ -148,16 +148,6 @@ func (c *cluster) close() {
 	}
 }
 
-// largestSite returns the most nodes that a site has.
-func (c *cluster) largestSite() (most int) {
-	nodes := make(map[plan.Site]int)
-	for _, n := range c.nodes {
-		nodes[n.site]++
-		most = max(most, nodes[n.site])
-	}
-	return most
-}
-
 // node returns the one that the next call would go to.
 func (c *cluster) node() node { return c.nodes[c.current.Load()%int64(len(c.nodes))] }
 

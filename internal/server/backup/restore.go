@@ -47,7 +47,7 @@ const (
 	clockSlack = 2 * clock.MaxLead
 	// maxPrefix bounds what each group keeps of a cordon.
 	maxPrefix = keys.MaxBytes / 2
-	// A restore makes groups of between these sizes: tasksPerNode for each node of a site, if it can.
+	// A restore makes groups of between these sizes: tasksPerNode for each node, if it can.
 	minGroupBytes, maxGroupBytes = 8 << 20, 128 << 20
 )
 
@@ -331,7 +331,7 @@ func (r *restore) moveFence(ctx context.Context) error {
 // place makes the groups while they are empty, and so cost nothing to move. Each starts where a page does.
 func (r *restore) place(ctx context.Context) error {
 	pages := slices.SortedFunc(maps.Values(r.pages), func(a, b contents) int { return bytes.Compare(a.First, b.First) })
-	most := min(max(r.total.Bytes/int64(tasksPerNode*r.cluster.largestSite()), minGroupBytes), maxGroupBytes)
+	most := min(max(r.total.Bytes/int64(tasksPerNode*len(r.cluster.nodes)), minGroupBytes), maxGroupBytes)
 	var cuts []admin.Key
 	var size int64
 	var turn uint32
