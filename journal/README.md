@@ -142,6 +142,8 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
 | [snapshot-rate](snapshot-rate.md) | Snapshots are paced only on a node that is short of CPU or disk. |
 | [moving-bytes](moving-bytes.md) | What held back loads, restores and rebuilds: their windows, cells that were dealt again, and TCP taken for a full link. |
+| [starting-a-load](starting-a-load.md) | A load lost a slow start at each new group, and the balancer chased it; short loads still miss their rates. |
+| [false-limits](false-limits.md) | A queue is not a full link while the machines' cores are full, or its reader is behind. |
 
 ## Storage
 

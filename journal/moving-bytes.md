@@ -57,6 +57,8 @@ The real cap was learned after 10 s, against 7, with a deep buffer. With a shall
 
 ## What is left
 
+[False limits](false-limits.md) and [the rates](starting-a-load.md) have since been worked on again.
+
 - A site can still declare a false limit when its machines are short of CPU, or beside another site's real one.
 - A pressed node still sends and stores snapshots at 64 MiB/s.
 - A file is restored through one node, whose 16 calls allow about 330 MB/s over 150 ms.
