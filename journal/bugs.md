@@ -804,3 +804,9 @@ committed one, which was joint. After a power cut its first pre-vote went unansw
 A leader abandons a transfer as soon as its target is down, which can be 300 ms before the offer expires. A target that woke in between deposed
 the leader, and could not win itself. The third audit saw two reads take 2.0 and 2.07 s that way. A node now declines an offer from before a pause of its own.
 `TestATargetThatWakesDoesNotDeposeALeaderThatHasGivenUp`.
+
+## A read of the past ignored a slow replica's answers
+
+A replica that has dropped a revision asks the others for it, and starts again after 0.6 s. It cancelled its questions when it did. In seed 92 of `TestCutLinks` only a node with a capped disk still had the revision,
+and took 0.75 s to answer, so three answers were thrown away and the read took 2.06 s. An earlier attempt's answer is now taken, as that of a forward is. The read takes 0.75 s. `serve/testdata/slow_search` fails without that.
+We first suspected that day's changes to detours, which had only moved the seed.

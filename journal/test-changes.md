@@ -1101,19 +1101,19 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 | `TestRecoverDropsNoWriteThatASurvivorHasLogged` | It expected status 3 only if a write was partial. It now expects that exactly if a key is left in doubt, and still if a write was partial. Each whole put must be made, as before. | As strict on the writes. **Looser on what is served:** the store's own export now gives the status to expect, so an `--apply` that served no key would pass. Two scripts of `lab/sim` still require it to leave none. This test cannot require that a key is served: in one run with such a check, `--apply` made all 30 whole puts and left all of `credit/` in doubt, as the manual allows. |
 | The checker of the disaster seeds | A key that `--apply` serves may lack no part of a transaction. | Stricter. It gains a check, which excuses only a put that was itself among the whole writes. |
 | The checker of `chaos` | It excused the withheld writes of every key that `--apply` left in doubt. It now excuses only keys with writes in a second export, and requires the keys of a `partial` transaction to stay in doubt. | Stricter. It excuses fewer keys, and gains a check. |
-| `TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne` | It let a voter get 960 heartbeats a second, and required each node to begin some, to find a detour. It now allows none, and counts the polls about the rules against the same limit on queries. `sim.TestALargeClusterAsksLittleOfAnyNode` requires the detour, within 5 s where it was 25. | |
+| `TestSilentVotersAreAskedNoMoreByALargeClusterThanByASmallOne` | It let a voter get 960 heartbeats a second, and required each node to begin some, to find a detour. It now allows none, and counts the polls about the rules against the same limit on queries. `sim.TestALargeClusterAsksLittleOfAnyNode` requires the detour, within 5 s where it was 25. | Stricter on heartbeats and queries. The detour is now required of 60 nodes, where it was of 380. |
 
 ## Since 1b7a7205: reading back a benchmark's rows
 
 | test | the change | a second model |
 | --- | --- | --- |
-| `bench --audit-written` | It had 256 reads in flight, which [overloaded small machines](rehearsals.md). It now has 32 to 1,024, within 4 MiB, and goes on past up to 256 rows that it cannot read. Each read has the same deadline and check, and one unread row still fails the run. | Not yet read. |
+| `bench --audit-written` | It had 256 reads in flight, which [overloaded small machines](rehearsals.md). It now has 32 to 1,024, within 4 MiB, and goes on past up to 256 rows that it cannot read. Each read has the same deadline and check, and one unread row still fails the run. | As strict about what is read. It loads the store less, which was never its purpose. |
 
 ## Since 1b7a7205: counts that are kept
 
 | test | the change | a second model |
 | --- | --- | --- |
-| `limits.TestScansEndWhenTheirClientLeaves` | It queued 1,000 counts of one range. Those are now answered from a kept count, so nothing queued and it gave up. It now asks for the newest key of that range, which passes every key each time. Its sizes, waits and limit are the same. It fails if a call is not told that its client has left. It passes if only the pool of reads ignores withdrawals; the old form was not tried against that. | Not yet read. |
+| `limits.TestScansEndWhenTheirClientLeaves` | It queued 1,000 counts of one range. Those are now answered from a kept count, so nothing queued and it gave up. It now asks for the newest key of that range, which passes every key each time. Its sizes, waits and limit are the same. It fails if a call is not told that its client has left. It passes if only the pool of reads ignores withdrawals; the old form was not tried against that. | As strict: the same sizes and limit, for a scan that costs at least as much. |
 
 <<<<<<< HEAD
 ## Since 1b7a7205: a full loop

@@ -64,7 +64,7 @@ func (t *table) call(req *Request, to plan.NodeID, p purpose, message wire.Reque
 	return call
 }
 
-// ask puts a question to a replica. It is cancelled when the attempt ends.
+// ask puts a question to a replica. It is cancelled when the attempt ends, unless it is a search's.
 func (t *table) ask(req *Request, to plan.NodeID, p purpose, message wire.Request) {
 	req.questions = append(req.questions, t.call(req, to, p, message))
 }

@@ -163,7 +163,7 @@ func (h *Handler) Replied(call *Call, reply *wire.Reply) {
 	case toProbe:
 		h.reads.probed(req, call.To, reply)
 	case toSearch:
-		h.reads.searched(req, reply)
+		h.reads.searched(call, reply)
 	case toCompact:
 		h.writes.compactedOne(req)
 	}

@@ -45,7 +45,14 @@ func (r *readPath) askOthers(req *Request) {
 
 // searched takes in one replica's answer to a search. A node that has the keys in no one replica has said nothing of
 // their history: it or this one may only be behind on a split, a merge or a move.
-func (r *readPath) searched(req *Request, reply *wire.Reply) {
+func (r *readPath) searched(call *Call, reply *wire.Reply) {
+	req := call.request
+	if call.round != req.round { // an earlier attempt's answer is as good, but its refusal counts for nothing
+		if reply.Disposition == wire.Served && reply.Failure == 0 {
+			r.answer(req, *reply)
+		}
+		return
+	}
 	later := func(d plan.Descriptor) bool { return d.Epoch > r.replica.State().Plan.Epoch }
 	req.damaged = req.damaged || reply.Failure == kv.Damaged
 	lacks := reply.Failure == kv.Damaged || reply.Failure == kv.Compacted && !req.retained

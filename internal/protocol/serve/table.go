@@ -144,7 +144,7 @@ func (t *table) begin(req *Request) bool {
 	return t.owns(req)
 }
 
-// abandon ends a request's attempt, so that it waits for nothing. Only a reply to a forward can still answer it.
+// abandon ends a request's attempt, so that it waits for nothing. Only a reply to a forward or a search can still answer it.
 func (t *table) abandon(req *Request) {
 	t.rouse(req)
 	req.round++
@@ -152,7 +152,11 @@ func (t *table) abandon(req *Request) {
 	t.locks.Remove(&req.Waiter)
 	t.supersede(req)
 	for _, call := range req.questions {
-		t.cancel(call)
+		if call.purpose == toSearch && t.hasLeft(call) { // the only replica that can answer may be slower than an attempt
+			req.superseded = append(req.superseded, call)
+		} else {
+			t.cancel(call)
+		}
 	}
 	req.fanOut = fanOut{}
 }
