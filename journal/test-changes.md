@@ -1127,5 +1127,5 @@ A model that wrote none of the changes read them all, and gave the verdicts abov
 
 | test | the change | a second model |
 | --- | --- | --- |
-| `upkeep/testdata/space` | A new replica may have a 24th of the disk less, so 50M is now 8M and 650M is 608M. The inputs are the same. | |
+| `upkeep/testdata/space` | A new replica may have a 24th of the disk less, so 50M is now 8M and 650M is 608M. The inputs are the same. | As strict: exact figures, of a rule that now keeps more room. |
 >>>>>>> 2aa2456b (journal: what a load loses at each new group, and false limits)
