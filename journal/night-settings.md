@@ -1,6 +1,6 @@
 # A slower day that was the host's, and settings that gained nothing
 
-**Summary.** The day seemed slower after [the pollers](pollers.md) and [the later moves](cost-of-moves.md). It was not: its mean follows the time that the machine's host withholds.
+**Summary.** The day seemed slower after [the pollers](pollers.md) and [the later moves](cost-of-moves.md). On a calm host it is not: its mean follows the time that the machine's host withholds.
 Plans already follow dusk and morning to within about 0.2 ms of the whole run's mean. A dozen settings of the night's path, and two rules against leaders that drift back, showed no gain. **Nothing was changed.**
 
 Runs have 15 nodes on a virtual machine of 32 cores and one disk, at the full rate. Latencies are means in ms. "Withheld" is the seconds for which the machine's CPUs waited for its host's.
@@ -67,7 +67,7 @@ They took turns of 3 s within each run, in an order drawn for that run, from 22 
 | for 6 ms | | | | | | 103.2 | 106.9 |
 | for 8 ms | | | | | | 96.8 | 102.7 |
 
-**Gathering for 4 ms won five times out of five, and then did not repeat.** The best seconds of all these settings are within 2 ms of each other in six of the seven runs. Any gain is under 0.5 ms of the whole day, and these hosts could not show it.
+**Gathering for 4 ms won five times out of five, and then did not repeat.** The best seconds of all these settings are within about 2 ms of each other in six of the seven runs. Any gain is under 0.5 ms of the whole day, and these hosts could not show it.
 
 The first run on each of the two machines is left out, because it collapsed: its night took 1,016 and 600 ms, with 470 and 389 s withheld. A fresh machine is slow to supply memory, which may be why.
 
@@ -79,7 +79,7 @@ In a calm night Rotterdam's three loops are 77 to 96% busy and lead up to 42 gro
 
 ## Leaders that drift back
 
-A saturated node spills leaders to another site, and then seems to have room, so they return. Two rules were tried, before the loop's load [allowed for its longest task](five-large-nodes.md).
+A saturated node spills leaders to another site, and then seems to have room, so they return. Two rules were tried, before 2b5d15e6 had the loop's load allow for its longest task.
 These are the simulation's seconds 30 to 75, with 15 nodes and a night from second 14. Brackets count the switches in about that time.
 
 | `-cpu-cost`; seed | as it is | no room for 30 s after a spill | the room that was spilled is kept back, and fades in a minute |
@@ -93,4 +93,4 @@ Seed 2 has no row. At 1.9 its rows did not load in time under any rule, and at 1
 **Both rules mostly make fewer switches, and no better night.** A site that keeps its room back leaves the groups with a second that is as full, or sends them to a third that is far.
 
 On real nodes the second rule's nights took 89.0, 96.6 and 98.4 ms, against 1,016, 91.4 and 92.1 without it. They are the first five columns above, and the first of the collapses. In those five no leader spilled after the first 16 s of night.
-In the collapses leaders spilled 20 to 50 times among sites that were all short of the same cores. Whether that prolongs a collapse was not tested.
+In the collapses leaders spilled 30 to 50 times among sites that were all short of the same cores. Whether that prolongs a collapse was not tested.

@@ -5,7 +5,47 @@ changing traffic in five regions, compared with each fixed protocol and with etc
 or 22.1 with `--clock-error=5ms`, against 34.2 for the best fixed protocol and 72.5 for the release before, which also failed requests. These are medians of three runs.
 In short runs at 0.3 of the rate, etcd took 7.5 times as long. The aim of 25% below the best fixed protocol is missed, at 23%. Earlier rounds and other workloads follow.
 
+## v0.3.0 beside the alternatives
+
+Commit d10f579c, which is a few fixes short of the release. Fifteen nodes and the generator shared one virtual machine of 32 cores and one disk, with fsync on. Most of its memory was touched once beforehand.
+These are all the runs, and the two tables took turns. No answer was wrong. Latencies are means in ms, with the p99 in brackets, and a failure counts as 10 s.
+CPU is the nodes', for each operation. "Withheld" is the CPU time that the machine's host took away.
+
+At the full rate and length, where nothing failed:
+
+| | seed | day | closure | night | morning | **whole run** | slowest | CPU, µs | written, GB | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--clock-error=5ms` | 4111 | 4.7 (90) | 6.7 (159) | 77.2 (230) | 11.5 (177) | **21.1** (189) | 962 | 182 | 74 | 78 | 31 |
+| `--protocols rowaa` | 4111 | 6.8 (157) | 9.2 (198) | 141 (367) | 18.9 (237) | **36.5** (285) | 1,052 | 181 | 79 | 46 | 36 |
+| `--clock-error=5ms` | 4112 | 4.7 (86) | 6.3 (157) | 78.5 (247) | 11.7 (171) | **21.2** (196) | 953 | 179 | 78 | 71 | 7 |
+| `--protocols rowaa` | 4112 | 6.8 (157) | 9.1 (196) | 128 (289) | 17.1 (222) | **33.7** (247) | 953 | 179 | 81 | 35 | 20 |
+
+| `long-night.yaml`, with `--retention=30s` | day | night | **late** | whole run | slowest | CPU, µs | written, GB | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| seed 4111 | 8.8 (159) | 93.4 (259) | **103** (276) | 86.4 (261) | 1,438 | 334 | 74 | 71 | 6 |
+| seed 4112 | 8.3 (157) | 87.9 (239) | **97.1** (230) | 81.3 (230) | 804 | 329 | 73 | 73 | 2 |
+
+The long night meets its aim of 75 GB. **It misses those of 88 ms and 220 µs, and vouched clocks miss theirs of 18.5 ms.**
+
+At `--rate-scale 0.3 --time-scale 0.1 --rows-scale 0.2`, [as before](#against-etcd-and-the-first-version), with the first working version and etcd 3.7.4:
+
+| store | seed | day | closure | night | morning | **whole run** | failed | median get by day | CPU, µs | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e0a18e8 | 4101 | 44.3 (358) | 15.4 (309) | 1,476 (10,000) | 8,048 (10,000) | **1,358** (10,000) | 105,490 | 1.86 | 829 | 46 |
+| d10f579c | 4101 | 15.6 (183) | 13.5 (239) | 83.5 (330) | 23.4 (163) | **29.6** (251) | 0 | 0.67 | 338 | 1 |
+| etcd | 4101 | 263 (518) | 273 (545) | 217 (545) | 258 (518) | **257** (537) | 0 | 253 | | 0 |
+| e0a18e8 | 4102 | 52.4 (412) | 15.3 (305) | 104 (412) | 26.2 (185) | **44.9** (338) | 0 | 1.88 | 652 | 1 |
+| d10f579c | 4102 | 14.7 (157) | 12.4 (212) | 84.7 (338) | 25.1 (198) | **29.3** (251) | 0 | 0.68 | 354 | 2 |
+| etcd | 4102 | 264 (518) | 275 (553) | 218 (561) | 259 (510) | **258** (537) | 0 | 253 | | 1 |
+| e0a18e8 | 4103 | 46.3 (293) | 21.5 (391) | 114 (444) | 26.9 (187) | **47.7** (375) | 0 | 1.85 | 633 | 8 |
+| d10f579c | 4103 | 11.9 (155) | 12.8 (218) | 83.9 (338) | 23.7 (167) | **28.4** (251) | 0 | 0.60 | 339 | 0 |
+| etcd | 4103 | 260 (510) | 272 (545) | 215 (537) | 256 (506) | **255** (528) | 0 | 251 | | 0 |
+
+The medians are 29.3 ms, against 47.7 for the first version and 257 for etcd. The first run was also the machine's first. It was stopped after 120 s, when it had reported but not yet ended.
+
 ## At the full rate
+
+This section and those after it are of earlier releases.
 
 `shapeshift bench workloads/harbourline.yaml --seed N`: 300 s and 29.2 million operations, with fsync on. Fifteen nodes of 2 GB and the generator shared a virtual machine of 32 cores that ran nothing else.
 Most of its memory was touched once beforehand, for all builds alike, since the first run on a fresh machine is otherwise slow. Each build ran with its own lab and generator.
