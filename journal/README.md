@@ -250,6 +250,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [lease-leads](lease-leads.md) | What became of each suspected bug in leases, locks and clients. |
 | [contradictions](contradictions.md) | Seventeen places where the documents of 74f1ac49 disagreed, and what became of each. |
 | [first-use](first-use.md) | What following the guides as a new user found. |
+| [real-clients-under-faults](real-clients-under-faults.md) | Kubernetes, etcd's recipes and the last changes of v0.3.0 lost nothing and gave no wrong answer under faults. |
 
 ## Audits
 
