@@ -1,6 +1,6 @@
 # 380 nodes did not form a cluster
 
-**Fixed in the simulation of 380 nodes.** Three tries on real machines had failed. [The cause](#the-cause) was found afterwards, and 591d8eca replaced the crowds that are described first.
+**Fixed,** and [confirmed on 380 machines](#on-380-machines), where splitting the tables then showed **an open bug**. Three tries had failed. [The cause](#the-cause) was found afterwards, and 591d8eca replaced the crowds that are described first.
 
 **What happened.** 380 machines of one core were started at once, in five sites. 32 nodes were admitted in the first ten seconds, and 206 within a minute. No more were in the next, and nearly all of those had stopped serving.
 The hosts withheld a quarter of each core, and the tunnel and the machines' agent took half, which left a node a fifth of one. That made the system group's voters late. What kept them late was ours.
@@ -72,6 +72,26 @@ With 60 nodes, a node is sent 200 searches a second during the pause before, and
 
 **What it costs.** A request for the system group that goes to a voter which has just died, and which the node does not watch, waits 0.9 s and not 0.7. In a cluster of 380 a node may hear 1.2 s late that the voters are back.
 A voter of an earlier release answers a relayed query directly, so during an upgrade a node that is cut off from most voters gets no lease, unless it has heartbeats with them or a detour to their sites.
+
+## On 380 machines
+
+591d8eca, in five sites, once. The first 15 nodes had two cores and founded the cluster. The rest had one core, and started in four waves, 30 s apart. So this try was easier than the three before it, and does not show what the fixes gain by themselves.
+**All 380 served two minutes after the founding, and at every look in the next ten,** which were 20 s apart.
+
+| the median machine, and the most | idle | while splitting |
+| --- | --- | --- |
+| withheld by the host, % | 3, 42 | 16, 56 |
+| the tunnel, % of the machine | 7, 22 | 26, 30 |
+| the node, % of a core | 8, 26 | 19, 47 |
+| replicas | 0, 1 | 2, 131 |
+| peers seen as up; as down | 16, 30; 0, 0 | 25, 211; 14, 116 |
+| connections dialled | 33, 488 | 444, 991 |
+| descriptors sent a second | 0, 3 | 323, 5,086 |
+
+**Splitting the empty tables into 1,900 groups failed.** `bench --groups 1900` timed out after 143 s, with about 1,180. The median machine was 99% busy, about 20 nodes were not serving, and many groups had no majority. It had not recovered 45 s later, when we stopped.
+
+- **Searches are the likely cause.** A node that could not reach a group searched for it 50 times a second, each time asking four more nodes of its site. 93109167 spaces those by the cluster's size. It has not met these machines.
+- **The splits outran the dealing,** so a few nodes had most of the replicas, and over 200 peers. That is not fixed. Doubling the groups in steps, with `nodes --wait` between them, should avoid it, but is untried.
 
 ## What is left at that size
 

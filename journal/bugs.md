@@ -130,7 +130,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A recovered prefix confirmed writes on one disk in a barred site](bug-recovered-in-barred-site.md) | fixed | `TestARecoveredGroupAcknowledgesNoWriteThatItsSitesCannotKeep` |
 | [An incremental backup took a key that was deleted and put at once for a new one](bug-recreated-key-in-backup.md) | fixed | `TestAnExportThatDoesNotReadNeverBlocksTheLoop` |
 | [Nodes that are short of CPU can fail to reconnect](bug-redial-storm.md) | fixed | `TestManyUnansweredLanesDialNoMoreOftenThanAFew` |
-| [380 nodes did not form a cluster](bug-lease-stampede.md) | fixed in the simulation | `sim.TestALargeClusterAsksLittleOfAnyNode` |
+| [380 nodes did not form a cluster](bug-lease-stampede.md) | fixed; splitting at that size is open | `sim.TestALargeClusterAsksLittleOfAnyNode` |
 | [The size of a transaction's answer was judged on something other than the transaction](bug-rehearsal.md) | fixed | `TestABranchThatIsNotTakenDoesNotMakeAnAnswerTooLarge` |
 | [A flood that filled the links ended other clients' leases](bug-renewals-behind-a-full-link.md) | fixed | `TestAFloodThatFillsTheLinksHoldsUpNoRenewals` |
 | [One locked lease ended the others that its node renewed](bug-renewals-held-by-one-lease.md) | fixed | `TestALockedRowHoldsUpNoOtherLeasesRenewal` |

@@ -2,7 +2,7 @@
 
 **Summary.** On one machine the main job's mean is **23.2 ms, which is 1.2 times the limit** of these protocols and 2.1 times that of any. Of each ms, 0.83 is distance.
 Of the 2.4 ms that the machine adds, 1.95 come at night, and 0.8 of that in the twenty seconds after dusk.
-**Fifteen machines of 8 cores do not hold twice the rate,** and losing Rotterdam at night failed nothing elsewhere but held requests for 3.9 s. Their hosts were crowded.
+**Fifteen machines of 8 cores do not hold twice the rate,** and losing Rotterdam at night failed nothing elsewhere but held requests for 3.9 s. Their hosts were crowded. [A later build](#the-same-machines-again) did no better.
 
 To repeat a table, run `shapeshift bench workloads/harbourline.yaml`, and read "where the time goes" in [its report](../docs/bench.md#reading-the-report).
 
@@ -90,6 +90,23 @@ But machines that lost 2% also had queues of 25 to 67 ms at three times the rate
 
 **Losing Rotterdam.** It was cut off for 22 s, after 45 s of night at the full rate. The other sites failed nothing, and every written row was read back. Their slowest requests took **2.0 to 3.9 s**, where the aim is 2; the second before, they took 0.5 to 1.2.
 Some took over 2 s in each of the four seconds after the cut, and one took 2.3 s around the healing. The cause was not traced.
+
+## The same machines again
+
+0424cc24, with a cheaper loop, on the 15 calmest of 25 such machines. Their hosts were crowded again within minutes. Each column is one run of 0.6 times the length, and no answer was wrong. **Both failed.**
+
+| rate | 2 | 3 |
+| --- | --- | --- |
+| day; closure; night; morning, ms | 31; 33; **1,240**; 696 | 39; 345; **4,079**; 1,400 |
+| failed: in all; of the night | 843,265; 9.2% | 1,203,639; 10.7% |
+| CPU, µs an operation | 132 | 106 |
+| withheld by the host at night, %: median, 90%, most | 9, 30, 54 | 10, 26, 30 |
+
+At twice the rate the longest queue, 102 ms, was on the machine that lost 54%. At three times every loop was 95 to 100% busy, on 2.3 to 3.5 of the 8 cores.
+**The longest queues were then on followers.** In four sites a node that led little had a queue of 58 to 70 ms, and wrote the most: 142 MB/s in Genoa, against 41 and 24, on a machine that lost nothing. A minute of night did not even that out.
+
+**Losing Rotterdam** at the plain rate was worse than before: 57,335 requests of other sites were refused, in the seven seconds after the cut, until the generator's allowance for retries was spent. Every written row was read back.
+The median machine lost 12% of its time, and [one successor 57%](losing-the-hub.md). The night before the cut took 111 ms.
 
 ## What limits a node of 8 cores
 
