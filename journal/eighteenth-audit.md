@@ -35,7 +35,7 @@ What the last release's check left out was covered like this:
 | Packet loss | 1 to 10% were lost, and as many reordered, throughout one history: 164,451 lost in all. | With no other fault, the median write took 36 ms with none, 32 at 5%, and 206 at 20%. |
 | Slow disks | Syncs took 50 to 600 ms, or did not return for seconds. | With one such disk, the other nodes answered within 0.5 s. |
 | Auth | It was on in two histories, whose users kept losing and regaining rights. | None was served after a revocation, or refused after a grant. |
-| `recover` | Ten scenarios, and `--no-disk-was-restored` after a power cut. | Three scenarios destroyed the only copies of 1,857 writes. The report announced every lost key. |
+| `recover` | Ten scenarios, and `--no-disk-was-restored` after a power cut. | In three of them 1,857 acknowledged writes were lost or withheld, wholly or in part. The report announced every such key. |
 | The night | The rate rose in steps. **The cores carried 40,000 a second,** with the recorder, at a mean of 89 to 118 ms. | At 45,000 the mean was 185 ms, and at 50,000 requests were refused. |
 
 Three values were also damaged in nodes' memory, and never shown. Four times a machine rebooted while another was down, and every key was served again.
@@ -59,7 +59,7 @@ Neither kind showed in three more histories, two with a hold of 24 h and one wit
 
 ## A returning node is outrun at night
 
-The first seconds of every fault were within the bound. The trouble began when the node came back, after 4 s, on cores that were nearly full. Figures are for the other sites.
+The trouble began when a node came back, after 4 s, on cores that were nearly full. Only the last fault below, which met that backlog, was late from its start. Figures are for the other sites.
 
 | operations a second; cores | fault | failed | over 2.3 s | slowest |
 | --- | --- | --- | --- | --- |
