@@ -217,3 +217,8 @@ which `TestHowFarAPledgeTrailsTheClock` also catches, and `member-lease-from-ans
 `ceiling-of-old-voters` went uncaught, though its rule was whole. Its script needs one outgoing voter to go on granting the old leader a ceiling. But a candidate refuses that leader's session for all groups.
 With the system group on all five nodes, node 2 stood for that group and node 3 for the data's, so neither granted. The test now also plays five runs in which only node 3 can stand.
 Each must see a grant above the successor's stamps reach a leader that has yet to apply the change. All five catch the bug.
+
+## A bug that its script had stopped catching
+
+A hunt of the whole set on v0.3.0 missed `vouch-by-newest-voters`: its script passed with the bug, as it already did at 1b7a7205. We did not trace which other rule stops the old disk in that script.
+`TestEveryGenerationOfVotersMustVouchForADisk` now holds the rule itself, and catches the bug.

@@ -83,7 +83,7 @@ var scripts = map[string]string{
 	"vouch-forgets-in-memory": "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
 	"lease-unannounced":       "TestAVoterThatRebootsWhileACopyIsCheckedLosesNoWrite",
 	"check-unannounced":       "TestAVoterThatRebootsWhileACopyIsCheckedLosesNoWrite",
-	"vouch-by-newest-voters":  "TestTheSystemGroupVouchesForNoDiskThatWasLeftBehind",
+	"vouch-by-newest-voters":  "TestEveryGenerationOfVotersMustVouchForADisk",
 
 	"snapshot-of-any-size": "TestAReplicaOfALargeGroupCatchesUpARangeAtATime",
 	"pieces-stay-apart":    "TestAReplicaOfALargeGroupCatchesUpARangeAtATime",
@@ -187,6 +187,7 @@ var packages = map[string]string{
 	"backup-trusts-creations": "./internal/server/backup",
 
 	"permit-closes-by-own-clock": "./internal/protocol/permit",
+	"vouch-by-newest-voters":     "./internal/protocol/liveness",
 	"permit-above-ceiling":       "./internal/protocol/permit",
 	"permit-checked-once":        "./internal/protocol/permit",
 
