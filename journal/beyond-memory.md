@@ -61,3 +61,23 @@ That shows less than was asked. The shipments fit in the cache, as a node's shar
 All three cold starts had requests of 0.3 to 0.5 s before their caches were warm, which were not traced.
 
 The load itself went at 340 MB/s, for about 6 s of CPU a GB.
+
+## A node of 40 GB
+
+**Its night was as quick as a small node's, but its day and its restart after a night missed their aims,** of 1.25 times the mean and 5 s.
+
+A lone node held 800,000 shipments and as many documents, in a memory cgroup of 8 GB with `--memory-mib 3800`. It took 41.2 to 42.2 GB of disk. The node that fits had the same rows but a hundredth of the documents, and no cgroup.
+Both had the traffic of the section above, and shared four cores with their generators. Other work shared the cores and the disk. No request failed. Means in ms:
+
+| | 40 GB | 1.2 GB | ratio |
+| --- | --- | --- | --- |
+| the day's first 90 s after a start, side by side; only the large node's files were uncached | 0.523 | 0.387 | 1.35 |
+| three more days of 30 s, in turn | 0.371, 0.367, 1.074 | 0.315, 0.261, 0.387 | 1.18, 1.41, 2.78 |
+| a night of 625 s, side by side | 0.940 | 0.937 | 1.00 |
+| one of 390 s, after loading again | 1.104 | 1.065 | 1.04 |
+
+The last day had a request of 415 ms, which was not traced. Side by side, the large node's use of the disk slows the small one too, which flatters the ratio. The night uses no documents, so what it reads fits in memory.
+
+After a kill, with nothing cached, the large node was ready in 2.9 and 1.0 s following a load, and in **5.6 and 5.9 s** following the night.
+
+**An hour of night was not run.** The first was to last 46 minutes, and was stopped when the two nodes together reached the 46 GB of disk that we had for them.

@@ -44,7 +44,7 @@ So copying passes the aim of 400 MB/s, and the whole does not: it is 170 to 280.
 
 ## What failed
 
-Both were built, and taken out again.
+Both are in d32bfe62, and were taken out again.
 
 - **Leaving in place the cells that several loads have reached.** Documents took 214 and 209 MB/s, with 2.4 and 4.0 GB of snapshots, and rows 151, with 3.1. The moves had begun before the load came.
   A first version moved no cell at all, by mistake, and took 234 to 262 for documents and 105 to 122 for rows.
