@@ -1,9 +1,25 @@
 # What the day costs
 
-**Summary.** This records the benchmark's results, and decides nothing. The main workload, Harbourline, is a day of
-changing traffic in five regions, compared with each fixed protocol and with etcd. At its full rate, switching protocols gives a mean latency of 26.2 ms,
-or 22.1 with `--clock-error=5ms`, against 34.2 for the best fixed protocol and 72.5 for the release before, which also failed requests. These are medians of three runs.
-In short runs at 0.3 of the rate, etcd took 7.5 times as long. The aim of 25% below the best fixed protocol is missed, at 23%. Earlier rounds and other workloads follow.
+**Summary.** This records the benchmark's results, and decides nothing. The main workload, Harbourline, is a day of changing traffic in five regions.
+At its full rate v0.3.0 has a mean latency of **27.0 ms,** against 35.5 for the release before. These are medians of three runs. In two runs each it took 21.1 ms with `--clock-error=5ms`, and 35.1 with the best fixed protocol.
+In short runs at 0.3 of the rate, etcd took 8.8 times as long. Earlier releases and other workloads follow.
+
+## v0.3.0 against v0.2.1
+
+`shapeshift bench workloads/harbourline.yaml --seed 4201 --node-binary BUILD`, alternately, with the later build's generator and lab for both. The seed had not been used before.
+The machine was of the same kind as [below](#v030-beside-the-alternatives), and was prepared in the same way. These are all the runs, in order, and no answer was wrong.
+
+| build | day | closure | night | morning | **whole run** | slowest | failed | CPU, µs | written, GB | switches | withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1b7a7205 | 108 (1,171) | 698 (2,671) | 2,121 (10,000) | 2,597 (10,000) | **1,070** (10,000) | 10,000 | 671,855 | 182 | 131 | 326 | 1,135 |
+| f1e43bf4 | 7.7 (157) | 36.3 (408) | 89.3 (285) | 16.0 (189) | **36.6** (371) | 1,118 | 0 | 171 | 78 | 133 | 413 |
+| 1b7a7205 | 7.4 (155) | 9.5 (196) | 100 (371) | 17.2 (206) | **28.3** (230) | 1,300 | 0 | 199 | 132 | 156 | 4 |
+| f1e43bf4 | 6.7 (155) | 9.0 (196) | 89.5 (293) | 16.7 (198) | **25.7** (202) | 1,026 | 0 | 173 | 79 | 111 | 5 |
+| 1b7a7205 | 8.4 (159) | 9.4 (196) | 135 (510) | 16.9 (200) | **35.5** (350) | 2,470 | 0 | 201 | 136 | 171 | 9 |
+| f1e43bf4 | 7.3 (157) | 9.0 (196) | 95.7 (342) | 16.1 (196) | **27.0** (218) | 1,330 | 0 | 175 | 81 | 138 | 6 |
+
+**The goal of 22.5 ms is missed,** as are those of 24 ms for the worst run, 200 ms for the p99 and 130 µs. The later build was quicker in each pair, with 13% less CPU and 40% fewer bytes written.
+The first pair had a crowded host, which withheld far more from 1b7a7205, so only the other two compare the builds. The median is 23% below `rowaa`'s, which ran on another machine; the aim is 25%.
 
 ## v0.3.0 beside the alternatives
 
