@@ -174,7 +174,7 @@ which `TestHowFarAPledgeTrailsTheClock` also catches, and `member-lease-from-ans
 | `TestAMessageInAnInboxDoesNotOutliveItsSendersBoot` | step-trusts-old-boot |
 | `TestAMovedDiskLetsNoWriteInBelowARead` | ceiling-from-a-copy |
 | `TestANewStoreUndoesNoTransactionThatWasRead` | recover-undoes-reads |
-| `TestAPausedReadersPledgesRunOut` | outstay-short-grant, pledge-no-horizon |
+| `TestAPausedReadersPledgesRunOut` | outstay-short-grant |
 | `TestAPermitStopsAtAClosingWhoseEntryItLacks` | permit-outruns-closing |
 | `TestAPledgeIsForTheSessionsOfItsBoot` | pledge-of-any-session |
 | `TestAPowerCutForgetsNoCeilingThatWasGranted` | ceiling-not-on-disk |
@@ -218,7 +218,13 @@ which `TestHowFarAPledgeTrailsTheClock` also catches, and `member-lease-from-ans
 With the system group on all five nodes, node 2 stood for that group and node 3 for the data's, so neither granted. The test now also plays five runs in which only node 3 can stand.
 Each must see a grant above the successor's stamps reach a leader that has yet to apply the change. All five catch the bug.
 
-## A bug that its script had stopped catching
+## The hunt on v0.3.0
 
-A hunt of the whole set on v0.3.0 missed `vouch-by-newest-voters`: its script passed with the bug, as it already did at 1b7a7205. We did not trace which other rule stops the old disk in that script.
-`TestEveryGenerationOfVotersMustVouchForADisk` now holds the rule itself, and catches the bug.
+Of 416 bugs, 406 were caught as listed, on d5c802dd or later. Three scripts passed with their bug:
+
+- `vouch-by-newest-voters`, as it already did at 1b7a7205. `TestEveryGenerationOfVotersMustVouchForADisk` now holds the rule itself, and catches it.
+- `pledge-no-horizon`, which `TestHowFarAPledgeTrailsTheClock` catches.
+- `away-before-commit`. **Nothing is known to catch it:** the tests of `replica` and `liveness` pass with it too.
+
+We did not trace why those scripts no longer reach their bugs. Seven hunts among the seeds of holds were stopped after two minutes or more on four busy cores, with no verdict: `breach-is-silent`, `collect-unconfirmed`,
+`gap-closes-over-hold`, `hold-counts-late`, `merge-drops-held`, `snapshot-lacks-held` and `sweep-drops-held`.

@@ -6,7 +6,7 @@ func init() {
 	scripts["pledge-of-any-session"] = "TestAPledgeIsForTheSessionsOfItsBoot"
 	packages["pledge-of-any-session"] = "./internal/protocol/pledge"
 	scripts["pledge-of-the-leader"] = "TestALeadersPledgeStandsInForNothing" // no simulated packet leaves in mid-iteration
-	scripts["pledge-no-horizon"] = "TestAPausedReadersPledgesRunOut"
+	scripts["pledge-no-horizon"], packages["pledge-no-horizon"] = "TestHowFarAPledgeTrailsTheClock", "./internal/protocol/pledge"
 	scripts["pledge-ungated-status"] = "TestAStatusQueryKeepsItsNodesPledges"
 	for _, name := range []string{"pledge-own-error-only", "pledge-low-estimate"} {
 		scripts[name], packages[name] = "TestHonestEstimatesNeverCoverTooMuch", "./internal/protocol/pledge"
