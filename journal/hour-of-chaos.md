@@ -1,6 +1,6 @@
 # Another hour of chaos
 
-**Summary.** [The latest hour](#an-hour-that-kept-every-promise) kept every promise. An hour of `shapeshift chaos` on 614ea296 lost one write, after a `recover`, and broke the 2 s bound 1,359 times. 1,314 of those
+**Summary.** [The latest hour](#the-hour-on-v030) kept every promise. An hour of `shapeshift chaos` on 614ea296 lost one write, after a `recover`, and broke the 2 s bound 1,359 times. 1,314 of those
 came while the machine was out of memory. The other 45 were for contended keys, were all answered, and were at most 2.84 s late; 38 of them fell in a refill.
 So did six pins that took up to 14.9 s. **Those delays are not fixed.** [long-runs](long-runs.md) has the earlier hours, and three later runs are [at the end](#the-hour-after-the-last-fixes).
 
@@ -240,3 +240,9 @@ Nodes of a new cluster all begin to serve as its founding ends, which is just be
 It ran once, on 4579a0be, with seed 1, unchanged limits, twelve cores and **its data in memory**. **It exited with 0.** No hour has been run on later fixes.
 There were 230 faults, and 1,498,518 requests were answered, 82,432 not applied and 182,758 unknown. The checker excused 15,505 writes for the losses that recoveries announced.
 The longest delay was 1.87 s in a switch and 1.42 s around a fault. A minority's last answer came 1.22 s after its cut.
+
+## The hour on v0.3.0
+
+It ran once, on 6c345ff4, with seed 1, unchanged limits and **its data in memory**, on twelve cores that other work used at the lowest priority. **It exited with 0.** A few fixes came after it.
+There were 212 faults, and 1,516,126 requests were answered, 71,196 not applied and 172,417 unknown. The checker excused 12,037 writes for the losses that recoveries announced.
+The longest delay was 0.83 s in a switch and 1.38 s around a fault, and the slowest change took 7.0 s. Judging the record took five and a half minutes, on one core and with 6.5 GB.
