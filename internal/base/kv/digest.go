@@ -25,8 +25,11 @@ func (t *Txn) Digest() Digest {
 	if t == nil || t.onlyPuts() {
 		return 0
 	}
-	return max(Digest(t.hash()>>(64-digestBits)), 1)
+	return DigestOf(t.hash())
 }
+
+// DigestOf shortens a hash.
+func DigestOf(hash uint64) Digest { return max(Digest(hash>>(64-digestBits)), 1) }
 
 func (t *Txn) onlyPuts() bool {
 	for i := range t.Then {

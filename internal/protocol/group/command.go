@@ -284,8 +284,8 @@ type Entry struct {
 	Copies int
 	// Carried has the resolves of committed transactions that ride in this entry (carry.go). It needs version.RowChecksums.
 	Carried []Resolve
-	// Digest is that of the command's transaction, as its leader decoded it. An older node ignores it.
-	Digest kv.Digest
+	// Digests are of the entry as its leader decoded it (digest.go). An older node ignores them.
+	Digests Digests
 
 	// Checked is not in the log. A replica may set it to what kv.CheckEntry gives for the command's
 	// transaction in the state just before this entry, so that Apply need not scan.
@@ -303,29 +303,12 @@ func (e *Entry) Code(c *codec.Coder) {
 	c.Require(Commands.Code(c, commandField, &e.Command)) // skipping a command would make this replica diverge
 	codec.Int(c, 4, &e.Copies)
 	e.codeCarried(c, 5)
-	codec.Uint(c, 6, &e.Digest)
+	e.Digests.Code(c)
 }
-
-// Seal gives a decoded entry its digest, and appends that to the bytes that it was decoded from. So the digest is of what
-// every replica will decode, whatever else the command had when it was coded.
-func (e *Entry) Seal(coded []byte) []byte {
-	if e.Digest = TxnOf(e.Command).Digest(); e.Digest == 0 {
-		return coded
-	}
-	return codec.Append(coded, (*seal)(&e.Digest))
-}
-
-// A seal is the last field of an Entry.
-type seal kv.Digest
-
-func (s *seal) Code(c *codec.Coder) { codec.Uint(c, 6, s) }
-
-// intact reports whether the entry's transaction matches its digest. An entry without one passes.
-func (e *Entry) intact() bool { return e.Digest == 0 || e.Digest == TxnOf(e.Command).Digest() }
 
 // CodedSize returns about how many bytes the entry takes, and seldom too few. A buffer that had to grow would copy its values again.
 func (e *Entry) CodedSize() int {
-	const fixed, perSpan, perResolve = 104, 8, 48
+	const fixed, perSpan, perResolve = 110, 8, 48
 	size := fixed + perResolve*len(e.Carried)
 	if request, ok := e.Command.(Request); ok {
 		size += Size(request)

@@ -117,6 +117,10 @@ func (s *State) Descriptor() plan.Descriptor {
 // whoever waits for it finds that it has no Outcome, and tries again.
 func (s *State) Apply(store kv.Writer, e Entry, footprint kv.Footprint) error {
 	closed := s.Closed
+	if !e.ResolvesIntact() {
+		s.taintAll()
+		e.dropResolves()
+	}
 	err := s.apply(store, e, footprint)
 	if err == nil {
 		err = s.applyCarried(store, e.Carried)

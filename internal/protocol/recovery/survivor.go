@@ -127,6 +127,9 @@ func (r *Replica) addEntry(e *replica.Entry) {
 			Everywhere: command.Everywhere, Home: command.Home, Born: command.Age.Born, Index: e.Index,
 		})
 	}
+	if !e.ResolvesIntact() {
+		return
+	}
 	for resolve := range e.Resolves() {
 		if resolve.Revision != 0 {
 			outcome := group.Outcome{Status: group.Done, Revision: resolve.Revision, Verdicts: resolve.Verdicts}
