@@ -12,7 +12,8 @@ With that mended, the same seed lost the key another way. A plain put took its v
 **The fix.** A node that has met a damaged row, in a read, an export or an import, tries every comparison as leader, and the rows that puts build on. If no replica that is up can read them, the write gets `DataLoss` and is not applied.
 We first did so only once a snapshot had carried the damage. The put had been logged 20 ms before that.
 
-**Tests.** `TestNoPutBuildsOnDamageThatASnapshotHasCopiedToAMajority`. Only that seed shows the comparison: a script for it passed without the fix too, for a reason that was not traced.
+**Tests.** `TestNoWriteBuildsOnDamageThatASnapshotHasCopiedToAMajority`, and the planted bugs `comparison-untried-after-damage` and `put-untried-after-damage`.
+Its first script for a comparison passed without the fix, since a leader that has sent damage already refuses those (`comparesDamage`). The case that fails sends it between the meeting and the snapshot.
 
 **Cost.** Such a node looks up each key that it writes as leader once more, until it restarts. That was not measured. Others pay one atomic load.
 A put over damaged revisions with no sound copy used to succeed, and leave a row that could not be read. It is now refused.

@@ -82,28 +82,48 @@ func TestALearnerIsNotSentADamagedReplicaWhileNoCheckCanRun(t *testing.T) {
 	}
 }
 
-// Nodes 1 and 3 could commit it, but both have the damage, and node 2 would never make a sound row of it.
-func TestNoPutBuildsOnDamageThatASnapshotHasCopiedToAMajority(t *testing.T) {
+// Nodes 1 and 3 could commit it, but both have the damage. They would stop, or spoil the row, and node 2 would lack the entry.
+func TestNoWriteBuildsOnDamageThatASnapshotHasCopiedToAMajority(t *testing.T) {
 	t.Parallel()
-	s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
-	s.kill(s.byID[3])
-	s.sleep(time.Second)
-	s.succeed(1, then(putAt(fragile, "sound"))) // so that node 3 has no copy of its own
-	s.damageHead(1)
-	for range 10 {
-		s.put(1, 0, bound)
+	comparison := &kv.Txn{If: []kv.Compare{{Span: keys.Point(fragile), Target: kv.TargetModified, Relation: kv.Greater}}, Then: []kv.Op{putAt(fragile, "written")}}
+	for name, c := range map[string]struct {
+		write *kv.Txn
+		early bool // a read has met the damage, and the snapshot has yet to be sent
+	}{
+		"put":              {write: then(putAt(fragile, "written"))},
+		"comparison":       {write: comparison},
+		"early put":        {write: then(putAt(fragile, "written")), early: true},
+		"early comparison": {write: comparison, early: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newCheckedScript(t, everyoneReads(1, 1, 2, 3))
+			s.kill(s.byID[3])
+			s.sleep(time.Second)
+			s.succeed(1, then(putAt(fragile, "sound"))) // so that node 3 has no copy of its own
+			s.damageHead(1)
+			for range 10 {
+				s.put(1, 0, bound)
+			}
+			s.sleep(3 * time.Second)
+			s.crash(s.byID[2])
+			if c.early {
+				s.byID[1].process.submit(then(kv.Op{Span: keys.Point(fragile)}), 0, func() {}, func(kv.Result, error) {})
+				s.sleep(5 * time.Millisecond)
+			}
+			s.boot(s.byID[3], false)
+			if !c.early {
+				s.sleep(5 * time.Second)
+			}
+			if result, err := s.attempt(1, c.write); !errors.Is(err, kv.ErrDamaged) {
+				t.Errorf("the write gives %+v, %v", result, err)
+			}
+			s.succeed(1, then(putAt(fragile+"3", "written")))
+			s.boot(s.byID[2], false)
+			s.sleep(20 * time.Second)
+			s.expectEverywhere(fragile, "sound")
+		})
 	}
-	s.sleep(3 * time.Second)
-	s.crash(s.byID[2])
-	s.boot(s.byID[3], false)
-	s.sleep(5 * time.Second)
-	if result, err := s.attempt(1, then(putAt(fragile, "written"))); !errors.Is(err, kv.ErrDamaged) {
-		t.Errorf("the write gives %+v, %v", result, err)
-	}
-	s.succeed(1, then(putAt(fragile+"3", "written")))
-	s.boot(s.byID[2], false)
-	s.sleep(20 * time.Second)
-	s.expectEverywhere(fragile, "sound")
 }
 
 // The remedy that the manual gives for damaged revisions with no sound copy.
