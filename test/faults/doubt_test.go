@@ -41,7 +41,7 @@ func (s *story) expectInDoubt(key string) {
 		client := dial(s.T, n)
 		for _, op := range []clientv3.Op{clientv3.OpGet(key), clientv3.OpGet("", clientv3.WithPrefix()), clientv3.OpPut(key, "")} {
 			must(s.T, s.await(n.Name+" says that "+key+" is in doubt", timeout, func() error {
-				_, err := client.Do(s.Context(), op)
+				_, err := client.Do(s.within(timeout), op)
 				if err == nil {
 					s.Fatalf("%s serves %s", n.Name, key)
 				}

@@ -89,7 +89,7 @@ func (s *story) giveUp(key string, lost, kept []string) parting {
 
 // clusterAt returns the cluster ID that a node shows its clients.
 func (s *story) clusterAt(n cluster.Node) uint64 {
-	status, err := dial(s.T, n).Status(s.Context(), n.Client)
+	status, err := dial(s.T, n).Status(s.within(timeout), n.Client)
 	must(s.T, err)
 	return status.Header.ClusterId
 }

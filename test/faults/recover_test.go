@@ -90,7 +90,7 @@ func (s *story) expectValue(key, value string) {
 
 func (s *story) put(through cluster.Node, key, value string) int64 {
 	s.Helper()
-	response, err := dial(s.T, s.node(through.Name)).Put(s.Context(), key, value)
+	response, err := dial(s.T, s.node(through.Name)).Put(s.within(timeout), key, value)
 	must(s.T, err)
 	return response.Header.Revision
 }

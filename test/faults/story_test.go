@@ -143,6 +143,13 @@ func (s *story) await(what string, limit time.Duration, obstacle func() error) e
 	}
 }
 
+// within returns a context for one call. Without a deadline, etcd's client waits for ever for a node that is not there.
+func (s *story) within(limit time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(s.Context(), limit)
+	s.Cleanup(cancel)
+	return ctx
+}
+
 func (s *story) running() []cluster.Node {
 	return slices.DeleteFunc(s.lab.Nodes(), func(n cluster.Node) bool { return n.State != cluster.Running })
 }
