@@ -39,6 +39,8 @@ type Request struct {
 	// Named says that a client has named After+1 as its start, which fails if a Compact has passed it. Otherwise a feed
 	// fails only if history that it needs has really been collected.
 	Named bool
+	// Party stands for whoever the feed is for. A source shares its time among parties. Zero is the store itself.
+	Party uint32
 }
 
 // A Batch is a feed's next step: some whole revisions, perhaps none, or else its end.

@@ -49,8 +49,7 @@ func TestTheIndexFindsWhatALinearSearchDoes(t *testing.T) {
 		sought := span()
 		got := x.overlapping(sought)
 		if sought.IsPoint() && serial%2 == 0 {
-			got = nil
-			x.containing(sought.Start, func(sub *subscription) { got = append(got, sub) })
+			got, _ = x.containing(sought.Start, nil, len(all))
 		}
 		slices.SortFunc(got, func(a, b *subscription) int { return int(a.serial) - int(b.serial) })
 		want := slices.DeleteFunc(slices.Clone(all), func(sub *subscription) bool { return !sub.bounds.Overlaps(sought) })
@@ -151,8 +150,10 @@ func BenchmarkWriteBesideSubscriptions(b *testing.B) {
 	for name, span := range map[string]func(string) keys.Span{"keys": keys.Point, "prefixes": keys.Prefix} {
 		b.Run(name, func(b *testing.B) {
 			x, found := indexOf(n, span), 0
+			var subs []*subscription
 			for b.Loop() {
-				x.containing(written[found%n], func(*subscription) { found++ })
+				subs, _ = x.containing(written[found%n], subs[:0], maxFanOut)
+				found += len(subs)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -43,24 +44,23 @@ func (x *index) remove(sub *subscription) {
 	}
 }
 
-// containing visits the subscriptions whose bounds contain a key. The index must not change meanwhile.
-func (x *index) containing(key string, visit func(*subscription)) {
-	for _, sub := range x.byKey[key] {
-		visit(sub)
-	}
-	x.ranges.search(key, key, visit)
+// containing appends the subscriptions whose bounds contain a key, up to so many, and reports whether that is all.
+func (x *index) containing(key string, to []*subscription, most int) (subs []*subscription, all bool) {
+	points := x.byKey[key]
+	subs = x.ranges.search(key, key, append(to, points[:min(len(points), most+1)]...), most+1)
+	return subs, len(subs) <= most
+}
+
+// near is the same for those whose bounds overlap a span, or begin at its end.
+func (x *index) near(span keys.Span, to []*subscription, most int) (subs []*subscription, all bool) {
+	subs = x.ranges.search(span.Start, span.End, x.points.search(span.Start, span.End, to, most+1), most+1)
+	return subs, len(subs) <= most
 }
 
 // overlapping returns the subscriptions that have keys in a span.
-func (x *index) overlapping(span keys.Span) (subs []*subscription) {
-	for _, tree := range []*spanTree{x.points, x.ranges} {
-		tree.search(span.Start, span.End, func(sub *subscription) {
-			if sub.keys.Touches(span) {
-				subs = append(subs, sub)
-			}
-		})
-	}
-	return subs
+func (x *index) overlapping(span keys.Span) []*subscription {
+	subs, _ := x.near(span, nil, math.MaxInt-1)
+	return slices.DeleteFunc(subs, func(sub *subscription) bool { return !sub.keys.Touches(span) })
 }
 
 // A spanTree is an interval tree: a treap in order of the bounds' starts, in which each node has the highest end
@@ -124,14 +124,15 @@ func (t *spanTree) join(after *spanTree) *spanTree {
 	return after.link(t.join(after.left), after.right)
 }
 
-// search visits the subscriptions whose bounds have a key from first to last, both included.
-func (t *spanTree) search(first, last string, visit func(*subscription)) {
-	for ; t != nil && t.end > first; t = t.right {
-		if t.left.search(first, last, visit); t.sub.bounds.Start > last {
-			return
+// search appends the subscriptions whose bounds have a key from first to last, both included, until there are so many.
+func (t *spanTree) search(first, last string, subs []*subscription, most int) []*subscription {
+	for ; t != nil && t.end > first && len(subs) < most; t = t.right {
+		if subs = t.left.search(first, last, subs, most); t.sub.bounds.Start > last {
+			break
 		}
 		if t.sub.bounds.End > first {
-			visit(t.sub)
+			subs = append(subs, t.sub)
 		}
 	}
+	return subs
 }

@@ -114,7 +114,10 @@ func (s *Subscriber) place(l *leg, to plan.NodeID) {
 	s.lastLeg++
 	l.session, l.id, l.credit, l.want = s.sessionWith(to), s.lastLeg, true, 0
 	l.session.legs[l.id], l.reviewAt = l, s.node.Clock.Now().Add(progressEvery)
-	s.order(l, wire.FeedOrder{Keys: l.keys, Whole: f.Span, After: l.resolved, Previous: f.Previous, Named: f.Named && l.resolved == f.After})
+	s.order(l, wire.FeedOrder{
+		Keys: l.keys, Whole: f.Span, After: l.resolved, Previous: f.Previous, Named: f.Named && l.resolved == f.After,
+		Party: f.Party,
+	})
 	s.stir(f)
 }
 

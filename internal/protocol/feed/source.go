@@ -65,6 +65,7 @@ type Source struct {
 	SourceConfig
 
 	tapping sync.Mutex
+	fanOut  fanOut
 
 	sessions []*sourceSession
 	names    sessionNames
@@ -73,8 +74,8 @@ type Source struct {
 	nodes    *btree.FreeListG[note]
 	bytes    int // of all backlogs
 
-	current []*subscription // those that are pending, for polls to examine
-	behind  []*subscription // the same, of those that are behind
+	current turns           // those that are pending, for polls to examine
+	behind  turns           // the same, of those that are behind
 	rota    []*subscription // all, and some that have ended, in order of progressAt
 	running [readKinds]int
 	filling [readKinds]*job
@@ -99,6 +100,7 @@ type subscription struct {
 	session  *sourceSession
 	leg      uint64
 	serial   uint64
+	party    uint32
 	bounds   keys.Span // of the keys that it began with
 	whole    keys.Span // its feed's, if the subscriber has said
 	keys     keys.Set  // empty once it has ended
@@ -116,91 +118,16 @@ type subscription struct {
 	progressDue bool
 	progressAt  clock.Instant
 	pending     bool
-	behind      bool // see classify
+	behind      bool   // see classify
+	turn        uint64 // in which it last started a read
 }
 
 func (sub *subscription) ended() bool { return len(sub.keys) == 0 }
 
 // NewSource returns a source with no subscriptions.
 func NewSource(config SourceConfig) *Source {
-	return &Source{SourceConfig: config, nodes: btree.NewFreeListG[note](256)}
-}
-
-// Tap returns the store as the replicas must write to it, so that subscriptions learn of their changes.
-func (s *Source) Tap() kv.Writer { return &tap{s.Store, s} }
-
-type tap struct {
-	*mvcc.Store
-	source *Source
-}
-
-func (t *tap) Put(r kv.Record) error {
-	if !t.source.index.empty() {
-		t.source.noteKey(kv.Event{Record: r})
-	}
-	return t.Store.Put(r)
-}
-
-func (t *tap) Update(r kv.Record) (kv.Record, error) {
-	r, err := t.Store.Update(r)
-	if err == nil && !t.source.index.empty() {
-		t.source.noteKey(kv.Event{Record: r})
-	}
-	return r, err
-}
-
-func (t *tap) Delete(span keys.Span, rev kv.Revision) error {
-	switch {
-	case t.source.index.empty():
-	case span.IsPoint():
-		t.source.noteKey(kv.Event{Record: kv.Record{Key: span.Start, Modified: rev}})
-	default:
-		t.source.NoteSpan(span, rev, rev)
-	}
-	return t.Store.Delete(span, rev)
-}
-
-func (s *Source) noteKey(e kv.Event) {
-	s.tapping.Lock()
-	defer s.tapping.Unlock()
-	var put *kv.Event // shared by the subscriptions
-	intact := true
-	s.index.containing(e.Key, func(sub *subscription) {
-		if !sub.keys.Contains(e.Key) {
-			return
-		}
-		if sub.backlog.sorted != nil { // it is so far behind that the note would only be dropped
-			sub.backlog.noteLate(sub.keys, e.Modified)
-			return
-		}
-		n := note{Change: e.Change()}
-		if !e.Deleted() && (!sub.previous || e.Created == e.Modified) {
-			if put == nil {
-				put = new(e)
-				put.Value = append([]byte(nil), e.Value...) // which would otherwise keep its whole entry in memory
-				intact = put.Intact()
-			}
-			if intact { // if not, it is read from the store, which notes the damage
-				n.put = put
-			}
-		}
-		s.edit(sub, func(b *backlog) { b.note(n, s.nodes) })
-		s.changes++
-		s.wake(sub)
-	})
-}
-
-// NoteSpan tells the subscriptions that any key of a span may have changed, at the revisions from one to another. It is for
-// a replica that has written past the tap.
-func (s *Source) NoteSpan(span keys.Span, from, to kv.Revision) {
-	s.tapping.Lock()
-	defer s.tapping.Unlock()
-	for _, sub := range s.index.overlapping(span) {
-		if sub.backlog.noteRegion(sub.keys.Within(span), from, to); len(sub.backlog.regions) > maxRegions {
-			s.collapse(sub)
-		}
-		s.wake(sub)
-	}
+	count := new(uint64)
+	return &Source{SourceConfig: config, nodes: btree.NewFreeListG[note](256), current: turns{count: count}, behind: turns{count: count}}
 }
 
 // edit changes a backlog, and keeps count of its memory.
@@ -225,10 +152,11 @@ func (s *Source) wake(sub *subscription) {
 	switch {
 	case sub.pending:
 	case sub.behind:
-		sub.pending, s.behind = true, append(s.behind, sub)
+		s.behind.push(sub)
 	default:
-		sub.pending, s.current = true, append(s.current, sub)
+		s.current.push(sub)
 	}
+	sub.pending = true
 }
 
 // Receive takes in a subscriber's message.
@@ -278,7 +206,7 @@ func (sub *subscription) waiting() bool {
 func (s *Source) open(c *sourceSession, order *wire.FeedOrder) {
 	s.serial++
 	sub := &subscription{
-		session: c, leg: order.Leg, serial: s.serial, bounds: order.Keys.Bounds(), keys: order.Keys,
+		session: c, leg: order.Leg, party: order.Party, serial: s.serial, bounds: order.Keys.Bounds(), keys: order.Keys,
 		whole: order.Whole, previous: order.Previous, named: order.Named, resolved: order.After, credit: true,
 		backlog: backlog{next: kv.Change{Revision: order.After + 1}}, progressAt: s.Node.Clock.Now().Add(progressEvery),
 	}
@@ -356,7 +284,7 @@ func (s *Source) endSessions(over func(*sourceSession) bool) {
 
 // Flush must end each iteration, since closings, entries and the clock can all raise a resolved revision.
 func (s *Source) Flush() {
-	if s.deferred = len(s.current)+len(s.behind) > 0; s.deferred && s.Node.Clock.Now() >= s.pollAt {
+	if s.deferred = s.current.waiting+s.behind.waiting+len(s.fanOut.unnoted) > 0; s.deferred && s.Node.Clock.Now() >= s.pollAt {
 		s.poll()
 	}
 	if s.bytes > s.Node.Knobs.FeedBacklogBytes {
@@ -383,7 +311,8 @@ func (s *Source) Due() clock.Instant {
 
 // poll examines the subscriptions that are pending: the current ones, and then a few of those that are behind.
 func (s *Source) poll() {
-	items := s.changes + len(s.current) + len(s.behind)
+	s.noteUnnoted()
+	items := s.changes + s.current.waiting + s.behind.waiting
 	left := s.examineSome(&s.current, maxEffort)
 	left += s.examineSome(&s.behind, catchUpEffort)
 	s.startJobs()
@@ -393,17 +322,19 @@ func (s *Source) poll() {
 	s.effort, s.changes = 0, 0
 }
 
-// examineSome examines a queue in turn, until it has made some effort. It returns how many it has not reached.
-func (s *Source) examineSome(queue *[]*subscription, effort int) (left int) {
-	left = len(*queue)
-	for most := s.effort + effort; left > 0 && s.effort < most; left-- {
-		sub := (*queue)[0]
-		(*queue)[0], *queue, sub.pending = nil, (*queue)[1:], false
-		if !sub.ended() && sub.read == nil && s.examine(sub) {
+// examineSome examines subscriptions in turn, until it has made some effort. It returns how many it has not reached.
+func (s *Source) examineSome(pending *turns, effort int) (left int) {
+	most := s.effort + effort
+	return pending.serve(func() bool { return s.effort < most }, func(sub *subscription) bool {
+		if sub.pending = false; sub.ended() || sub.read != nil {
+			return false
+		}
+		queued := sub.session.bytes
+		if s.examine(sub) {
 			s.wake(sub)
 		}
-	}
-	return left
+		return sub.read != nil || !sub.ended() && sub.session.bytes > queued // a read can end at once
+	})
 }
 
 // classify notes whether a subscription is behind: working through old history that scans find. Age alone does not tell. One

@@ -35,6 +35,7 @@ type (
 		After    kv.Revision // the leg has the changes above this
 		Previous bool        // with the versions that they replaced
 		Named    bool        // a client has named After+1 as its start, so a Compact above that ends the leg
+		Party    uint32      // whose turns the leg takes; earlier releases ignore it
 
 		More  bool        // one more update may have events; opening a leg allows the first
 		Want  kv.Revision // report all progress until the leg is resolved to this
@@ -109,6 +110,7 @@ func (o *FeedOrder) Code(c *codec.Coder) {
 	codec.Int(c, 7, &o.Want)
 	codec.Bool(c, 8, &o.Close)
 	codec.Struct(c, 9, &o.Whole)
+	codec.Uint(c, 10, &o.Party)
 }
 
 // Code implements codec.Value.

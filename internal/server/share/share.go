@@ -5,6 +5,8 @@ package share
 
 import (
 	"cmp"
+	"encoding/binary"
+	"hash/crc32"
 	"sync"
 )
 
@@ -13,6 +15,11 @@ import (
 type Party struct {
 	User       string
 	Connection uint64
+}
+
+// Hash stands for the party at other nodes.
+func (p Party) Hash() uint32 {
+	return crc32.ChecksumIEEE(binary.LittleEndian.AppendUint64([]byte(p.User), p.Connection))
 }
 
 // A Sender is where a call has come from.

@@ -311,7 +311,7 @@ func (h *Hub) attach(w *watch) {
 		w.topic = s.newest
 	default:
 		named := w.Start != 0 && w.cursor == w.start
-		w.topic = h.open(s, feed.Request{Span: w.Span, After: after, Previous: w.Previous, Named: named})
+		w.topic = h.open(s, feed.Request{Span: w.Span, After: after, Previous: w.Previous, Named: named, Party: w.Party.Hash()})
 		w.topic.current = w.cursor == w.start && within(after, w.createdAt, currentWithin)
 	}
 	w.topic.watches[w] = true

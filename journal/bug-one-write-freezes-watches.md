@@ -1,0 +1,23 @@
+# One write under many watches froze a node
+
+**Fixed.** Found by a model testing as a restricted user.
+
+**How it showed.** A user had 1,000 watches of different, overlapping ranges, and revoked a lease of 20,000 keys. The node answered nobody for over 30 s, and another user's session ended. With such watches in three sites, a node took no put for 70 s. No quota helped.
+
+**Cause.** Each change was noted for each subscription as it was written, on the loop: 20 million insertions in one entry. The notes' memory was looked at only afterwards.
+
+**Fix.** Changes that more than eight subscriptions follow share an allowance of 32,768 notes between two polls. The rest are put off, and the next poll gives each subscription that follows any of them one region to scan. Deletions of ranges go the same way.
+
+That moved the delay. The user's scans now filled the workers, and another's watch took 6 to 12 s to resume. So a leg names its party, which is its user or else its connection, and a source's parties take turns.
+At first a party whose queue had emptied came back last. Its scan was then always second in a job that had room for one. It now keeps the time of its last read.
+
+| the others' slowest, one run each on a busy machine | before | with the allowance | and turns |
+| --- | --- | --- | --- |
+| 1,000 watches and the revocation: any call but a resumed watch | over 30 s | 0.25 s | 0.14 s |
+| a resumed watch | | 11.9 s | 1.2 s |
+| 10,000 watches and a transaction of 1,920 puts: any other call | over 30 s | 0.67 s | 0.08 s |
+| a resumed watch | | 5.7 s | 0.9 s |
+
+**Tests.** `TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent` and `TestAWatchThatResumesWaitsForFewOfAnotherPartysScans`.
+
+**Cost.** Events beyond the allowance are read from the store, and so come later. An order to open a leg is up to 6 bytes longer. Watches of one range share a feed, which takes the turns of whoever opened it.
