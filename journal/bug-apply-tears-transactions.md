@@ -33,9 +33,11 @@ The disaster seeds found that an `Accept` took a stamp which was not its node's 
 
 With Auth on, each write's log entry is longer by its user's name and three bytes. `--apply` needs cluster version 16, takes two entries in each group, and goes through the groups in turn.
 
-## What is left
+## Writes that an older release has withheld
 
-Writes that an older release has withheld name no request and no user. Each group's part of one is still made whole, but by itself.
+These name no request and no user, so at first each group's part was made by itself. A model testing upgrades showed a transfer's total go from 100 to 70 in that way.
+They are now all read as one transaction, which reaches every group. A named one that may have such a part, having passed through an older replica, joins them. So one that must be left keeps back the rest; they can still be exported.
+The test's cases named "older" fail without that. What the older release has already accepted leaves no trace, and the rights of these writes' users cannot be checked.
 
 ## Comparisons
 

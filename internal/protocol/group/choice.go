@@ -79,7 +79,7 @@ func Choose(outlines []*Outline, asked keys.Set, may Permit) (makes, serves []Ac
 }
 
 // newChoice gives one fate to the parts with the same request. An Accept names parts by their revisions, so those of a group
-// that have the same revision share one too.
+// that have the same revision share one too. So does a transaction that may have an unnamed part.
 func newChoice(outlines []*Outline) *choice {
 	c, byRequest := &choice{outlines: outlines}, make(map[RequestID]*fate)
 	join := func(a, b *fate) {
@@ -100,7 +100,19 @@ func newChoice(outlines []*Outline) *choice {
 		}
 		c.parts = append(c.parts, parts)
 	}
-	for _, p := range slices.Concat(c.parts...) {
+	all := slices.Concat(c.parts...)
+	var nameless keyMarks
+	for _, p := range all {
+		if p.Request == unnamed {
+			nameless.mark(p.writes)
+		}
+	}
+	for _, p := range all {
+		if p.Whole && nameless.any(p.Reach) {
+			join(p.fate, byRequest[unnamed])
+		}
+	}
+	for _, p := range all {
 		p.fate = p.fate.root()
 	}
 	return c

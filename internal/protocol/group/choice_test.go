@@ -85,6 +85,7 @@ func TestAWithheldTransactionIsMadeWholeOrLeftWhole(t *testing.T) {
 		withheld, want   string
 		asked, givenUp   keys.Set
 		unseen, cutShort bool
+		older            []int // the halves whose states version 15 has stored
 	}{
 		"before a partial one":  {withheld: "a=7 b=13; a=6 partial", want: "a=7? b=13 y=10 z=10"},
 		"after a partial one":   {withheld: "a=6 partial; a=7 z=13", want: "a=7? b=10 y=10 z=13"},
@@ -105,6 +106,11 @@ func TestAWithheldTransactionIsMadeWholeOrLeftWhole(t *testing.T) {
 		"a group is down":       {withheld: "a=1 z=1; b=2", unseen: true, want: "a=10? b=2 y=10 z=10?"},
 		"one key, in two runs":  {withheld: "a=1 z=1; y=1", asked: only("a"), cutShort: true, want: "a=1 b=10 y=10? z=1?"},
 		"in two runs":           {withheld: "a-1 z-1; a-11 y=1", cutShort: true, want: "a=9? b=10 y=10? z=9"},
+		"of an older release":   {withheld: "a=7 z=13", older: []int{0, 1}, asked: only("a"), want: "a=7 b=10 y=10 z=13?"},
+		"older, with a bad add": {withheld: "a=7 z-11", older: []int{0, 1}, want: "a=10? b=10 y=10 z=10?"},
+		"older, and given up":   {withheld: "a=7 z=13", older: []int{0, 1}, givenUp: only("z"), want: "a=10? b=10 y=10 z=10"},
+		"older in this group":   {withheld: "a=7 z=13", older: []int{0}, asked: only("a"), want: "a=7 b=10 y=10 z=13?"},
+		"older in the other":    {withheld: "a=7 z=13", older: []int{1}, asked: only("a"), want: "a=7 b=10 y=10 z=13?"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMender(t)
@@ -112,6 +118,12 @@ func TestAWithheldTransactionIsMadeWholeOrLeftWhole(t *testing.T) {
 				m.withhold(text)
 			}
 			m.halves = []*group.State{m.state, kvtest.Send(m.state.Split(&group.Split{Key: keys.User("m"), Right: 9}, 0))}
+			for _, i := range c.older {
+				withheld := m.halves[i].Doubt.Withheld
+				for j, w := range withheld {
+					withheld[j] = *kvtest.Send(&group.Withheld{Revision: w.Revision, Txn: w.Txn, Whole: w.Whole})
+				}
+			}
 			asked, seen := c.asked, 2
 			if asked == nil {
 				asked = keys.Set{keys.Users}

@@ -56,6 +56,10 @@ type Withheld struct {
 	Stored  bool     // it has been made, and is withheld only to be made again after an earlier write
 }
 
+// unnamed is the Request of every Whole write that version 15 has stored. Any two may be parts of one transaction, so they
+// count as one, which reaches every group.
+var unnamed = RequestID{Seq: 1}
+
 // reachOf returns the Reach of a transaction that uses some keys.
 func reachOf(all keys.Set) keys.Set {
 	if len(all) == 0 || all.Bounds().IsPoint() {
@@ -224,4 +228,7 @@ func (w *Withheld) Code(c *codec.Coder) {
 	codec.Struct(c, 201, &w.Reach)
 	codec.String(c, 202, &w.User)
 	codec.Bool(c, 203, &w.Stored)
+	if c.Decoding() && w.Whole && w.Request == (RequestID{}) {
+		w.Request, w.Reach = unnamed, keys.Set{keys.Users}
+	}
 }
