@@ -125,6 +125,12 @@ func TestASnapshotStandsInForAnArchive(t *testing.T) {
 			}
 			a.expect(time.Second, a.archivesEmpty)
 		},
+		"whose disk would be tight for a hold": func(a *absence) {
+			for id := range a.disks {
+				a.byID[id].process.setSpace(host.Space{Total: 1 << 30, Free: 1<<29 + 1000})
+			}
+			a.expect(time.Second, a.archivesEmpty)
+		},
 		"that may have barred keys": func(a *absence) {
 			for id := range a.disks {
 				p := a.byID[id].process

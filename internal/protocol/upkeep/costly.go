@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 // This file gives up the holds that would fill a disk, while there is still room to write until their history has been freed.
@@ -22,8 +23,10 @@ const (
 func (c *Collector) tight() (room int64, tight bool) {
 	disk := c.node.Peers.Disk(c.node.Self).AfterCopies
 	room = disk.Free - disk.Reserve()
-	return room, disk.Total > 0 && room < max(disk.Reserve(), disk.Total/tightShare)
+	return room, disk.Total > 0 && room < tightRoom(disk)
 }
+
+func tightRoom(disk liveness.Space) int64 { return max(disk.Reserve(), disk.Total/tightShare) }
 
 // costly reports whether the disk is tight, and the last sweep has found many old versions kept of some keys.
 func (c *Collector) costly(s *Size, span keys.Span) bool {

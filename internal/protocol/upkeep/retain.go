@@ -71,13 +71,16 @@ func (k *LogKeeper) PageMemory() int { return k.budget() / 8 }
 func (k *LogKeeper) MaxUnapplied() int { return max(k.budget()/4, minSpared) }
 
 // allowance returns how large the archive may be. It takes no more than it leaves above the disk's reserve, and nothing
-// while the node lacks room for a replica.
+// while the node lacks room for a replica. A snapshot can replace it, and nothing can replace a hold's history, so it is
+// gone before the disk is tight for any hold.
 func (k *LogKeeper) allowance() int64 {
 	switch disk := k.Node.Peers.Disk(k.Node.Self); {
 	case disk.Full || disk.LowSpace:
 		return 0
 	case disk.AfterCopies.Total == 0:
 		return math.MaxInt64 // its size is not known
+	case len(k.Node.Peers.Membership().Holds) > 0:
+		return max(disk.AfterCopies.Free-disk.AfterCopies.Reserve()-tightRoom(disk.AfterCopies), 0)
 	default:
 		return max(disk.AfterCopies.Free-disk.AfterCopies.Reserve(), 0)
 	}
