@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -80,6 +81,18 @@ func (s *settings) remarkOnPolicies(prefix string, saved policy.Table) {
 	for _, p := range saved {
 		if len(p.Prefix) > len(prefix) && p.Prefix[:len(prefix)] == prefix {
 			remark(p.Prefix, admin.DescribePolicy(p))
+		}
+	}
+}
+
+// remarkOnReplaced names what the cluster's own policies have set for the keys of a prefix, and a backup's will change.
+func (s *settings) remarkOnReplaced(prefix string, own, saved policy.Table) {
+	for _, p := range saved.With(s.table.Get(prefix)) {
+		key := keys.User(p.Prefix)
+		before, after := admin.DescribePolicy(own.For(key)), admin.DescribePolicy(s.table.For(key))
+		if before.Prefix = after.Prefix; strings.HasPrefix(p.Prefix, prefix) && len(lostFields(before, after)) > 0 {
+			s.remarks = append(s.remarks, fmt.Sprintf(`the prefix "%s" no longer has the cluster's %v; see %s`,
+				admin.Quote(p.Prefix), lostFields(before, after), "`shapeshift policy list`"))
 		}
 	}
 }

@@ -166,6 +166,7 @@ func (s *settings) addPolicies(prefix string, listed []admin.Policy) error {
 		}
 	}
 	own := s.table
+	defer s.remarkOnReplaced(prefix, own, saved)
 	if key := keys.User(prefix); !isWithin(own.For(key), saved.For(key)) { // the prefix keeps the sites that it inherited
 		p := saved.Get(prefix)
 		p.Sites = saved.For(key).Sites
@@ -226,7 +227,8 @@ func (s *settings) around(set, takenBack, found policy.Table) (steps policy.Tabl
 }
 
 // reconcile returns the policy that a prefix gets, given the backup's and the cluster's own. A whole restore prefers the
-// former, and one of a prefix the latter. Neither permits a site that the cluster's own policies bar.
+// former, and one of a prefix the latter. Neither permits a site that the cluster's own policies bar, nor survives less than
+// the cluster's policy of that prefix.
 func (s *settings) reconcile(saved policy.Policy, own policy.Table, whole bool) (policy.Policy, error) {
 	key := keys.User(saved.Prefix)
 	p, has, inForce := saved, own.Get(saved.Prefix), own.For(key)
@@ -236,6 +238,12 @@ func (s *settings) reconcile(saved policy.Policy, own policy.Table, whole bool) 
 		p.Pin, p.PinLeader = has.Pin, has.PinLeader
 	}
 	p.Copies = cmp.Or(has.Copies, p.Copies) // the cluster may have room for no more
+	if has.Survive >= s.table.With(p).For(key).Survive {
+		p.Survive = has.Survive
+	}
+	if len(p.Protocols) == 0 {
+		p.Protocols = has.Protocols
+	}
 	both := slices.DeleteFunc(slices.Clone(saved.Sites), func(site plan.Site) bool { return !inForce.Permits(site) })
 	enough := policy.Policy{Survive: max(p.Survive, s.table.For(key).Survive, policy.SurviveSite)}.Need(nil).Sites
 	conflict := describeConflict(p.Prefix, saved, inForce)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -58,6 +59,30 @@ func TestAPrefixSurvivesWhatItDidInTheBackup(t *testing.T) {
 		stepsOf(t, &s, "p/x/", parent)
 		if got := s.table.For(keys.User("p/x/key")); fmt.Sprint(got.Survive, got.Sites) != fmt.Sprint(parent.Survive, parent.Sites) {
 			t.Errorf("under %+v, the prefix gets %+v", parent, got)
+		}
+	}
+}
+
+func TestARestoreKeepsTheClustersStrongerPolicyAndNamesWhatItChanges(t *testing.T) {
+	twoSites, quorum := policy.Policy{Survive: policy.SurviveTwoSites}, []plan.Protocol{plan.Quorum}
+	for name, c := range map[string]struct {
+		prefix           string
+		own, saved, want policy.Policy
+		remark           string
+	}{
+		"weaker":   {"", twoSites, policy.Policy{Survive: policy.SurviveSite}, twoSites, "does not have the backup's [survive]"},
+		"stronger": {"", policy.Policy{Survive: policy.SurviveSite}, twoSites, twoSites, "no longer has the cluster's [survive]"},
+		"the same": {"", twoSites, twoSites, twoSites, ""},
+		"unset": {"", policy.Policy{Survive: twoSites.Survive, Protocols: quorum}, policy.Policy{Copies: 5},
+			policy.Policy{Survive: twoSites.Survive, Protocols: quorum, Copies: 5}, ""},
+		"an exception": {"p/", twoSites, policy.Policy{Prefix: "p/", Survive: policy.SurviveNode},
+			policy.Policy{Prefix: "p/", Survive: policy.SurviveNode}, "no longer has the cluster's [survive]"},
+	} {
+		s := settings{table: policy.Table{c.own}}
+		stepsOf(t, &s, c.prefix, c.saved)
+		got, said := s.table.Get(c.prefix), strings.Join(s.remarks, "\n")
+		if !got.Same(c.want) || !strings.Contains(said, c.remark) || c.remark == "" && said != "" {
+			t.Errorf("%s: the policy is %+v, and the restore says %q", name, got, said)
 		}
 	}
 }
