@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -140,5 +144,72 @@ func TestAPolicyIsCheckedAgainIfItsGroundsChange(t *testing.T) {
 		if err != nil || checks != 2 {
 			t.Errorf("after %s it was checked %d times: %v", name, checks, err)
 		}
+	}
+}
+
+// Holds are renewed four times a second from far away, which is more often than changes under a lock can be made.
+func TestOtherChangesMakeNoRenewalsOfHoldsQueue(t *testing.T) {
+	const trip, holds = 150 * time.Millisecond, 20
+	set := func(ctx context.Context, g Registry, name string) error {
+		q := feed(time.Hour)
+		q.Name = name
+		_, _, err := g.SetHold(ctx, q, time.Hour)
+		return err
+	}
+	for name, change := range map[string]func(context.Context, Registry) error{
+		"a new hold": func(ctx context.Context, g Registry) error { return set(ctx, g, "new") },
+		"a backup": func(ctx context.Context, g Registry) error {
+			return g.SetBackupHold(ctx, membership.Hold{ID: 1, Revision: 1, Until: 3}, 2)
+		},
+		"a change of everything": func(ctx context.Context, g Registry) error {
+			_, err := g.update(ctx, func(r *membership.View) ([]kv.Op, error) {
+				if r.Leases {
+					return nil, nil
+				}
+				return []kv.Op{{Kind: kv.OpPut, Span: keys.Point(leasesKey)}}, nil
+			})
+			return err
+		},
+		"a fight for one hold": func(ctx context.Context, g Registry) error {
+			var rivals errgroup.Group
+			for range 5 {
+				rivals.Go(func() error { return set(ctx, g, "0") })
+			}
+			return rivals.Wait()
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n, near := found(t, policy.Policy{})
+			for i := range holds {
+				if err := set(t.Context(), near, fmt.Sprint(i)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			far := Registry{farNode{n, func() error {
+				time.Sleep(trip)
+				return nil
+			}}}
+			var calls sync.WaitGroup
+			var slowest atomic.Int64
+			for i := range 120 {
+				calls.Go(func() {
+					began := time.Now()
+					if err := set(t.Context(), far, fmt.Sprint(1+i%(holds-1))); err != nil {
+						t.Error(err)
+					}
+					slowest.Store(max(slowest.Load(), int64(time.Since(began))))
+				})
+				if time.Sleep(250 * time.Millisecond); i == 10 {
+					calls.Go(func() {
+						if err := change(t.Context(), far); err != nil {
+							t.Errorf("%s: %v", name, err)
+						}
+					})
+				}
+			}
+			if calls.Wait(); time.Duration(slowest.Load()) > 15*trip {
+				t.Errorf("after %s, a renewal took %v", name, time.Duration(slowest.Load()))
+			}
+		})
 	}
 }

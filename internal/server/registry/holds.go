@@ -26,6 +26,13 @@ var ErrTooManyDestinations = refuse("%d destinations keep history already; end o
 // compactedKey has the highest revision at which a Compact has been let through, in decimal.
 var compactedKey = records + "compacted"
 
+// The records of backups' holds are named by hexadecimal IDs.
+var backupHolds = keys.Span{Start: holdPrefix, End: holdPrefix + "g"}
+
+const newHolds, backups scope = "/new-holds", "/backups"
+
+func oneHold(title string) scope { return scope("/hold/" + title) }
+
 func holdKey(h membership.Hold) string {
 	if h.Name != "" {
 		return holdPrefix + "name/" + h.Name
@@ -40,6 +47,17 @@ func deleteHold(h membership.Hold) kv.Op {
 // noNewerHolds returns the conditions that no hold has been put since a view. A deletion only makes more room.
 func noNewerHolds(r *membership.View) []kv.Compare {
 	return append(notRecovered(r), notNewer(r, keys.Prefix(holdPrefix)))
+}
+
+// noNewHold returns the conditions that no hold has been taken since a view, and that the records which some writes replace
+// are as it has them. The renewal of any other hold leaves them true.
+func noNewHold(r *membership.View, writes []kv.Op) []kv.Compare {
+	created := kv.Compare{Span: keys.Prefix(holdPrefix), Target: kv.TargetCreated, Relation: kv.Less, Number: int64(r.Revision) + 1}
+	conditions := append(notRecovered(r), created)
+	for _, op := range writes {
+		conditions = append(conditions, notNewer(r, op.Span))
+	}
+	return conditions
 }
 
 // sameHold returns the conditions that the record of one hold is as a view has it.
@@ -88,7 +106,11 @@ func (g Registry) SetHold(ctx context.Context, q membership.HoldRequest, retenti
 	var at membership.Horizon
 	var conditions []kv.Compare
 	var h membership.Hold
-	r, err := g.updateIf(ctx, func(*membership.View) []kv.Compare { return conditions }, func(r *membership.View) (_ []kv.Op, err error) {
+	within := newHolds
+	if _, known := g.Node.Membership().Hold(q.Name, 0); known {
+		within = oneHold(q.Name)
+	}
+	r, err := g.updateIf(ctx, within, func(*membership.View) []kv.Compare { return conditions }, func(r *membership.View) (_ []kv.Op, err error) {
 		if at, err = g.horizon(ctx, q.Revision); err != nil {
 			return nil, err
 		}
@@ -104,8 +126,9 @@ func (g Registry) SetHold(ctx context.Context, q membership.HoldRequest, retenti
 			conditions = sameHold(r, h)
 			return []kv.Op{put(holdKey(h), &h)}, nil
 		}
-		conditions = append(noNewerHolds(r), notNewer(r, keys.Point(compactedKey)))
-		return append(forgetEnded(r, at.Now, h), put(holdKey(h), &h)), nil
+		writes := append(forgetEnded(r, at.Now, h), put(holdKey(h), &h))
+		conditions = append(noNewHold(r, writes), notNewer(r, keys.Point(compactedKey)))
+		return writes, nil
 	})
 	if err != nil {
 		return membership.Hold{}, 0, err
@@ -133,7 +156,8 @@ func (g Registry) Holds(ctx context.Context, who membership.Holder) ([]membershi
 // ReleaseHold ends the hold with a title, and reports whether there was one.
 func (g Registry) ReleaseHold(ctx context.Context, who membership.Holder, title string) (found bool, err error) {
 	var h membership.Hold
-	_, err = g.updateIf(ctx, func(r *membership.View) []kv.Compare { return sameHold(r, h) }, func(r *membership.View) ([]kv.Op, error) {
+	current := func(r *membership.View) []kv.Compare { return sameHold(r, h) }
+	_, err = g.updateIf(ctx, oneHold(title), current, func(r *membership.View) ([]kv.Op, error) {
 		at, err := g.horizon(ctx, 0)
 		if err != nil {
 			return nil, err
@@ -152,7 +176,8 @@ func (g Registry) ReleaseHold(ctx context.Context, who membership.Holder, title 
 
 // BreakHold marks a hold as broken, unless it has advanced past a shortfall or been replaced. It reports whether it did.
 func (g Registry) BreakHold(ctx context.Context, s membership.Shortfall) (broke bool, err error) {
-	_, err = g.updateIf(ctx, func(r *membership.View) []kv.Compare { return sameHold(r, s.Hold) }, func(r *membership.View) ([]kv.Op, error) {
+	current := func(r *membership.View) []kv.Compare { return sameHold(r, s.Hold) }
+	_, err = g.updateIf(ctx, oneHold(s.Hold.Title()), current, func(r *membership.View) ([]kv.Op, error) {
 		h, found := r.Hold(s.Hold.Title(), 0)
 		broke = found && s.Breaks(h) && r.Active(version.RowChecksums)
 		if !broke {
@@ -171,7 +196,7 @@ func (g Registry) Compact(ctx context.Context, asked kv.Revision, compact func(k
 	current := func(r *membership.View) []kv.Compare {
 		return append(noNewerHolds(r), notNewer(r, keys.Point(compactedKey)))
 	}
-	_, err := g.updateIf(ctx, current, func(r *membership.View) (_ []kv.Op, err error) {
+	_, err := g.updateIf(ctx, everything, current, func(r *membership.View) (_ []kv.Op, err error) {
 		if at, err = g.horizon(ctx, asked); err != nil {
 			return nil, err
 		}
@@ -198,7 +223,8 @@ func (g Registry) Compact(ctx context.Context, asked kv.Revision, compact func(k
 // which may include this one. A destination's hold never goes back: its next backup builds on the highest revision,
 // whichever ended last.
 func (g Registry) SetBackupHold(ctx context.Context, hold membership.Hold, now kv.Revision) error {
-	_, err := g.updateIf(ctx, noNewerHolds, func(r *membership.View) ([]kv.Op, error) {
+	current := func(r *membership.View) []kv.Compare { return append(notRecovered(r), notNewer(r, backupHolds)) }
+	_, err := g.updateIf(ctx, backups, current, func(r *membership.View) ([]kv.Op, error) {
 		var writes []kv.Op
 		others, recorded, kind := 0, false, hold.ID&membership.ForNextBackup
 		for _, h := range r.Holds {

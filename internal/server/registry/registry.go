@@ -166,9 +166,12 @@ func assemble(all []kv.Record) (*membership.View, error) {
 
 // commit makes one change if its conditions hold.
 func (g Registry) commit(ctx context.Context, conditions []kv.Compare, writes []kv.Op) (bool, error) {
-	stamp := kv.Op{Kind: kv.OpPut, Span: keys.Point(stampKey)}
-	result, err := g.Node.Txn(ctx, &kv.Txn{If: conditions, Then: append(writes, stamp)})
+	result, err := g.Node.Txn(ctx, &kv.Txn{If: conditions, Then: stamped(writes)})
 	return result.Succeeded, err
+}
+
+func stamped(writes []kv.Op) []kv.Op {
+	return append(writes, kv.Op{Kind: kv.OpPut, Span: keys.Point(stampKey)})
 }
 
 // update makes the writes that change asks for, provided that the view it saw is still the newest,
@@ -176,14 +179,14 @@ func (g Registry) commit(ctx context.Context, conditions []kv.Compare, writes []
 func (g Registry) update(
 	ctx context.Context, change func(*membership.View) ([]kv.Op, error),
 ) (*membership.View, error) {
-	return g.updateIf(ctx, func(r *membership.View) []kv.Compare { return []kv.Compare{modifiedAt(stampKey, r.Revision)} }, change)
+	return g.updateIf(ctx, everything, func(r *membership.View) []kv.Compare { return []kv.Compare{modifiedAt(stampKey, r.Revision)} }, change)
 }
 
 // updateIf is update for a change that rests on only a part of the view. current says that that part is as it was.
 func (g Registry) updateIf(
-	ctx context.Context, current func(*membership.View) []kv.Compare, change func(*membership.View) ([]kv.Op, error),
+	ctx context.Context, within scope, current func(*membership.View) []kv.Compare, change func(*membership.View) ([]kv.Op, error),
 ) (*membership.View, error) {
-	lock := updateLock{Registry: g}
+	lock := updateLock{Registry: g, scope: within}
 	defer lock.end(ctx)
 	for overtaken := 0; ; overtaken++ {
 		if overtaken >= mostOvertaken {
@@ -199,11 +202,11 @@ func (g Registry) updateIf(
 		if err != nil || len(writes) == 0 {
 			return r, err
 		}
-		done, err := g.commit(ctx, append(current(r), lock.noOther()), writes)
+		result, err := lock.whenFree(ctx, current(r), stamped(writes))
 		if err != nil {
 			return nil, err
 		}
-		if done {
+		if result.Succeeded {
 			return g.Refresh(ctx)
 		}
 	}
@@ -222,7 +225,7 @@ func (g Registry) EditPolicyIf(
 ) (*membership.View, error) {
 	var more []kv.Compare
 	current := func(r *membership.View) []kv.Compare { return append(groundsOfPolicy(r, prefix), more...) }
-	return g.updateIf(ctx, current, func(r *membership.View) (_ []kv.Op, err error) {
+	return g.updateIf(ctx, everything, current, func(r *membership.View) (_ []kv.Op, err error) {
 		if provided != nil {
 			if more, err = provided(); err != nil {
 				return nil, err

@@ -31,7 +31,7 @@ var holdBugs = []bug{
 	{"collect-unconfirmed", "protocol/upkeep/gc.go", "expired = c.beyondNewHolds(expired)", "_ = expired"},
 	{"hold-counts-late", "base/membership/holds.go", "h.By != 0 && at > h.By", "false"},
 	{"hold-below-compact", "base/membership/holds.go", " || h.Revision < at.Compacted", ""},
-	{"hold-misses-compact", "server/registry/holds.go", "conditions = append(noNewerHolds(r), notNewer(r, keys.Point(compactedKey)))", "conditions = noNewerHolds(r)"},
+	{"hold-misses-compact", "server/registry/holds.go", "conditions = append(noNewHold(r, writes), notNewer(r, keys.Point(compactedKey)))", "conditions = noNewHold(r, writes)"},
 	{"compact-misses-hold", "server/registry/holds.go", "return append(noNewerHolds(r), notNewer(", "return append(notRecovered(r), notNewer("},
 	{"renewal-mends-a-break", "server/registry/holds.go", "conditions = sameHold(r, h)", "conditions = nil"},
 	{"snapshot-lacks-held", "protocol/snapshot/send.go", ", state.Kept...)", ")"},
