@@ -27,8 +27,9 @@ func (g *Gate) Forward(size, queued int, w Wait) Verdict {
 	return g.hold(w, g.node.knobs.Timeout/2, Link)
 }
 
-// ScanQueue decides on a read that needs a worker, given how many wait in the same queue.
-func (g *Gate) ScanQueue(waiting int) Verdict { return g.refuseIf(waiting >= 4096, Backlog) }
+// ScanQueue decides on a read that needs a worker, given how many wait in the same queue, and how many of those are its
+// client's. A client may have as many places as it leaves free.
+func (g *Gate) ScanQueue(waiting, own int) Verdict { return g.refuseIf(own >= 8192-waiting, Backlog) }
 
 // ColdQueue decides on a small read that has missed the store's cache, given how many others wait for the disk, and
 // how many of those are its client's. A client may have as many places as it leaves free.

@@ -103,7 +103,7 @@ func (s *script) decide(c envtest.Command) any {
 		"contended":        func() any { return g.Contended(d("left")) },
 		"replica-queue":    func() any { return g.ReplicaQueue(n("waiting")) },
 		"forward":          func() any { return g.Forward(n("bytes"), n("queued"), wait) },
-		"scan-queue":       func() any { return g.ScanQueue(n("waiting")) },
+		"scan-queue":       func() any { return g.ScanQueue(n("waiting"), n("waiting")) },
 		"cold-queue":       func() any { return g.ColdQueue(n("waiting"), n("waiting")) },
 		"disk-full":        func() any { return g.DiskFull(n("replicas")) },
 		"log-backlog":      func() any { return g.LogBacklog(n("entries"), n("bytes")) },

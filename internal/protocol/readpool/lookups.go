@@ -2,7 +2,6 @@ package readpool
 
 import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/serve"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
@@ -20,11 +19,6 @@ type lookups[R comparable] struct {
 	waiting int                    // zero after a Flush, unless every worker is busy
 	lines   map[client][]lookup[R] // none is empty
 	turns   []client               // those that have lines, from the next to be served
-}
-
-type client struct {
-	origin     plan.NodeID
-	connection uint16
 }
 
 // next removes the lookup whose turn it is.
@@ -51,7 +45,7 @@ type lookup[R comparable] struct {
 func (p *Pool[R]) addLookup(replica R, e *serve.Evaluation) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l, c := &p.lookups, client{e.Request.Message.Origin, e.Request.Message.Connection}
+	l, c := &p.lookups, clientOf(e.Request)
 	line := l.lines[c]
 	if p.Gate.ColdQueue(l.waiting, len(line)) == admission.Refuse {
 		return false

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -40,13 +39,12 @@ type scans[R comparable] struct {
 	changed     bool       // a long scan may be able to start
 }
 
-type scanQueue[R comparable] struct{ waiting, running []*scan[R] }
-
 type scan[R comparable] struct {
 	Result[R]
-	view    *mvcc.View
-	stopped bool // it gets no reply
-	bounded bool // it has had the last worker for long scans, and may not have that again
+	view          *mvcc.View
+	round, serial uint64 // in its queue
+	stopped       bool   // it gets no reply
+	bounded       bool   // it has had the last worker for long scans, and may not have that again
 }
 
 func (s *scan[R]) request() *serve.Request { return s.Evaluation.Request }
@@ -89,16 +87,7 @@ func (p *Pool[R]) addScan(replica R, e *serve.Evaluation) bool {
 }
 
 func (p *Pool[R]) admits(q *scanQueue[R], req *serve.Request) bool {
-	return req.GoesAhead() || p.Gate.ScanQueue(len(q.waiting)) == admission.Admit
-}
-
-// add puts a scan at the end of the queue, or of those in it that go ahead.
-func (q *scanQueue[R]) add(s *scan[R]) {
-	place := len(q.waiting)
-	if s.request().GoesAhead() {
-		place = sort.Search(place, func(i int) bool { return !q.waiting[i].request().GoesAhead() })
-	}
-	q.waiting = slices.Insert(q.waiting, place, s)
+	return req.GoesAhead() || p.Gate.ScanQueue(len(q.waiting), q.lines[clientOf(req)].waiting) == admission.Admit
 }
 
 func (p *Pool[R]) startShortScans() {
@@ -126,14 +115,13 @@ func (p *Pool[R]) startLong() bool {
 		}
 		return i >= 0
 	}
-	for i, s := range slices.Backward(long.waiting) {
-		if !s.bounded && mayStart(s) {
-			s.bounded = true
-			p.startScan(long, i, boundedFactor*p.Knobs.ShortReadSteps/s.keyWeight())
-			return true
-		}
+	i := long.newest(func(s *scan[R]) bool { return !s.bounded && mayStart(s) })
+	if i >= 0 {
+		s := long.waiting[i]
+		s.bounded = true
+		p.startScan(long, i, boundedFactor*p.Knobs.ShortReadSteps/s.keyWeight())
 	}
-	return false
+	return i >= 0
 }
 
 // unsentAnswers returns the bytes of large answers that wait to leave this node.
@@ -149,8 +137,7 @@ func (p *Pool[R]) unsentAnswers() (bytes int) {
 
 // startScan takes a scan from a queue, and has a worker run it within so many steps.
 func (p *Pool[R]) startScan(q *scanQueue[R], i, steps int) {
-	s := q.waiting[i]
-	q.waiting = slices.Delete(q.waiting, i, i+1)
+	s := q.take(i)
 	if p.overdue(s) {
 		s.view.Close()
 		return
@@ -220,6 +207,7 @@ func (p *Pool[R]) Withdraw(from plan.NodeID, id uint64) {
 		}
 		q.waiting = slices.DeleteFunc(q.waiting, func(s *scan[R]) bool {
 			if meant(s) {
+				q.leave(s)
 				s.view.Close()
 			}
 			return meant(s)
