@@ -1,6 +1,6 @@
 # In a large cluster, a node that is late is watched by everybody
 
-**Open.** Found by a model in [the run of 2 TB](two-terabytes.md), where it is the likely cause of most of 253,726 failed requests. [The entry on forming such a cluster](bug-lease-stampede.md#what-is-left-at-that-size) had foreseen it.
+**Fixed** in the simulation, once the cluster is at version 16. The run of 2 TB has yet to be repeated. Found by a model in [the run of 2 TB](two-terabytes.md), where it is the likely cause of most of 253,726 failed requests. [The entry on forming such a cluster](bug-lease-stampede.md#what-is-left-at-that-size) had foreseen it.
 
 **How it showed.** In one Harbourline day on 380 nodes, there were 30 stretches of 10 s or more in which a node's packets waited over 0.1 s for its loop. These are five:
 
@@ -21,15 +21,43 @@ The askers then take it to be down, forget it after 10 s, and try it again. The 
 
 **Not shown:** that these nodes would have recovered without the heartbeats. Their hosts were crowded, and the first three probably held the closure's hot keys.
 
-**Not attempted,** since the run left no time to test a change to how failures are detected. These are the options that we saw:
+## The fix
+
+Above 32 members, a node starts no heartbeats for a late answer or an old lock. It sends one **probe** (`liveness/probe.go`) when it would have begun them, after 350 ms of silence, and the other is down if it is silent for 350 ms more and a round trip.
+
+- **The answer says when the next probe may come.** A node gives those times out 4 ms apart, so it gets 250 probes a second whatever the size of the cluster. Probes that have no answer are repeated by that size, which comes to 320.
+- **Nobody waits longer for that.** Whoever is given a time over 350 ms away is also told that the node is degraded, and uses other replicas. So are those who probe a node whose own queue is over 175 ms and stands out.
+- **A cut link still gets a detour.** A probe that has had no answer is also sent through a third node. If only that one is answered, heartbeats begin, by that way. A node invites at most 16 such guests.
 
 | option | against it |
 | --- | --- |
-| Above 32 members, start no heartbeats for a request, and try another replica after 0.9 s, as for the system group. | Every request for a dead node's keys would wait that long, until its replicas were rebuilt. It needs a memory of who has not answered. |
-| Ask a node that already watches the late one, such as another replica of the group. | A new message. It is bounded on both sides, so we would try it first. |
-| Slower heartbeats, by the cluster's size, for a peer that is only awaited. | The detector has one interval, and a dead node would be noticed seconds later. |
+| Start no heartbeats, and try another replica after 0.9 s, as for the system group. | Every request for a dead node's keys would wait that long, until its replicas were rebuilt. |
+| Ask a node that already watches the late one. | That node's work then grows with the cluster, it may be late or dead itself, and it knows nothing of the asker's link. |
+| Slower heartbeats, by the cluster's size. | A dead node would be noticed seconds later. |
+| Take silence alone for failure, with no probe. | A large request that is crossing a thin link would be sent again elsewhere. |
 
-A late node should also give up its hot groups sooner. That build lacked [the rule for slow machines](slow-machine.md).
+## Measured
 
-**No test.** One try did not show it: 35 simulated nodes each read one key ten times a second, while its only reader paused for 0.2 s in every 0.3, and no node had more peers than when idle. We did not find out why.
-Try 60 nodes with slow processors, and a reader that is really overloaded.
+In the simulation, 66 nodes each read one key five times a second, and 60 of them share a reader that is slow. It then stops for 1 s.
+
+| | before | after |
+| --- | --- | --- |
+| nodes that send it heartbeats, in the next 9 s | 63 | under 30, as when it was well |
+| the slowest read meanwhile | 834 ms | 819 ms |
+| the slowest read 6 s later | 62 ms, from another site | 9 ms |
+| the slowest read if it dies instead | 809 ms | 810 ms |
+| the slowest read of a node that is cut off from all three replicas | 1.7 s, and 1.4 s again later | 1.5 s, once |
+
+The last row showed another bug, which small clusters had too: a detour to a node of the same site ended with its watch, after 10 s. Heartbeats that come by a detour now prolong the watch.
+
+**The bug did some good.** With 206 nodes the reader had more requests than it could serve. Heartbeats knocked it down for 10 s at a time, so that reads went to another site and took 62 ms. With probes alone it kept its requests, and the slowest took 1.5 s.
+So a node's answer goes by its own queue too, and a stranger that falls silent twice is avoided as a peer would be. The slowest read of each 3 s then took 0.8 to 2.0 s, and none failed. A queue that grows evenly brings no silence, and so no probes:
+that is left to admission and the balancer, which the test leaves out. Avoiding a crowded node for 3, 9 and 27 s gained nothing.
+
+**What it costs.** A dead node of another site, with which the asker shares no group, is found down about 0.7 s and a round trip after a request. That was 0.4 s for the 16 that it happened to be watching, and up to 1.8 s for the rest.
+One that returns may be avoided for 2.4 s more among 380 nodes.
+
+**What still grows.** A site with far fewer nodes than the others has all of those as its witnesses: 48 peers for each of three nodes beside 60. A node that keeps leases alive is watched by each node that leads a group of leases.
+
+**Tests.** `TestALateNodeIsNotWatchedByEverybody`, `TestStrangersWhoseLinkIsCutFindADetour` and `TestALargeClusterSoonAvoidsADeadNode` in the simulation; the first two fail without the fix. `liveness.TestWhatALateNodeIsSentDoesNotGrowWithItsCluster` counts with 1,000 nodes.
+An earlier try with 35 nodes had not shown the bug, since its pauses of 0.2 s were shorter than the 350 ms after which a node is watched.

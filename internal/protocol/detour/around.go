@@ -43,3 +43,10 @@ func (m *Map) relayInTurn(turn int) plan.NodeID {
 	links := sites[turn%len(sites)]
 	return links[turn/len(sites)%len(links)].id
 }
+
+// StartCut is for a node with which heartbeats are about to begin, and which has answered only through a relay.
+func (m *Map) StartCut(id, relay plan.NodeID) {
+	l := m.link(id)
+	l.dueAt = 0
+	m.follow(l, relay)
+}

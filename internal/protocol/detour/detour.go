@@ -10,10 +10,10 @@
 // has died costs only the search.
 //
 // A node also polls the system group's voters, with which it may exchange no heartbeats. A query to one that is silent is
-// sent around as well, through one relay, and is answered by the way that it came.
+// sent around as well, through one relay, and is answered by the way that it came. So is a probe.
 //
 // Safety does not depend on any of it. A packet keeps its sender's header, so one that has made a detour is merely
-// late. Only heartbeats and those queries are ever sent twice, and no packet passes through two relays.
+// late. Only heartbeats, probes and those queries are ever sent twice, and no packet passes through two relays.
 package detour
 
 import (

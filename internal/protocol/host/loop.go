@@ -198,6 +198,7 @@ func (h *Host) tick() {
 	h.tickStays()
 	h.shard.TickReplicas()
 	h.subscriber.Tick()
+	h.node.Heartbeater.SendProbes()
 	h.shard.TickBackground()
 	h.drainShard()
 	h.node.Controller.Tick()

@@ -33,6 +33,10 @@ func (h *Host) Receive(last plan.NodeID, packet *wire.Packet) {
 				h.shard.WakeSharedWith(from)
 			}
 			h.node.MeasureLag(from, packet)
+		case *wire.HealthProbe:
+			h.node.Heartbeater.AnswerProbe(from, m, packet.Detour)
+		case *wire.HealthReport:
+			h.node.Heartbeater.HearReport(from, m, packet.Detour)
 		case *wire.Membership:
 			h.node.Adopt(&m.View)
 		case *wire.MemberQuery, *wire.MemberReport:

@@ -125,6 +125,9 @@ func (p *Peers) KeepsUp(id plan.NodeID) bool {
 // MayBeQueueing implements View. Such a node is still heard, and seems deaf until the queues in both directions have passed.
 func (p *Peers) MayBeQueueing(id plan.NodeID) bool {
 	peer, now := p.byID[id], p.now()
+	if peer != nil && p.overdueBy(peer) > 0 {
+		return p.overdueBy(peer) < deepestQueue
+	}
 	if peer == nil || !peer.ready || peer.outOfTouchFor(now) < doubtAfter {
 		return false
 	}

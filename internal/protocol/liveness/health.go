@@ -51,6 +51,7 @@ const (
 	InMinority   Reason = "in_minority" // Degraded: it has lost touch with most sites
 	NoLease      Reason = "no_lease"    // Degraded: it has no membership lease
 	Flapping     Reason = "flapping"    // Degraded
+	Crowded      Reason = "crowded"     // Degraded: it is a stranger with a long queue, or very many nodes wait for it
 	JustBack     Reason = "just_back"   // Quarantined
 )
 
@@ -59,10 +60,15 @@ func (p *Peers) Diagnose(id plan.NodeID) (Health, Reason) {
 	if id == p.self {
 		return assessAlive(p.leaving, p.Lease.ended(), slowPart(p.OwnDisk.slow, p.OwnLoop.slow), p.reach.inMinority, &quarantine{})
 	}
-	if peer := p.byID[id]; peer != nil {
-		return p.assess(peer)
+	peer := p.byID[id]
+	if peer == nil {
+		return Unknown, ""
 	}
-	return Unknown, ""
+	health, reason := p.assess(peer)
+	if health == Unknown && !peer.linked() {
+		return p.assessStranger(peer)
+	}
+	return health, reason
 }
 
 func (p *Peers) assess(peer *peer) (Health, Reason) {

@@ -21,6 +21,7 @@ type peer struct {
 	site plan.Site
 	detector
 	quarantine quarantine
+	probe      probe
 
 	// Heartbeats go both ways for as long as either side wants them.
 	watchedUntil clock.Instant // by this node
@@ -114,6 +115,7 @@ func (p *Peers) SetMembership(members *membership.View) {
 		p.newestHeard.Store(0)
 	}
 	p.members, p.sites, p.home = members, members.Sites(), members.SiteOf(p.self)
+	p.Watchlist.setMembership(members)
 	p.clock.SetSize(len(p.sites), members.Size())
 	for _, peer := range p.all {
 		peer.site = members.SiteOf(peer.id)
@@ -187,6 +189,8 @@ func (p *Peers) Advance(gap time.Duration) {
 	for _, peer := range p.all {
 		if peer.wasAlive {
 			peer.discountPause(p.clock.Now(), gap)
+		} else if pr := &peer.probe; pr.askedAt != 0 && p.overdueBy(peer) <= gap {
+			pr.askedAt = min(pr.askedAt.Add(gap), p.clock.Now())
 		}
 	}
 }
@@ -225,6 +229,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 	p.HearOfMembership(h.Membership)
 	if detoured {
 		p.timing.noteDetour(from)
+		p.Watchlist.renew(from, p.Watchlist.awaited(peer)) // the detour would end with the heartbeats
 	}
 	if h.Wanted {
 		peer.wantedUntil, peer.linkedAt = now.Add(time.Second), cmp.Or(peer.linkedAt, now)

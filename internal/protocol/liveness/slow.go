@@ -56,12 +56,15 @@ type Loop struct {
 func (l *Loop) Waited(waited, usual time.Duration, outpaced bool) {
 	l.waited, l.usual = waited, usual
 	switch {
-	case waited <= slowWait+loopMargin*usual:
+	case !l.standsOut(slowWait):
 		l.keptUp(loopStep)
 	case outpaced || l.slow || l.overrun+loopStep < slowAfter: // speeds take longer to show, so only the verdict waits for them
 		l.overran(loopStep)
 	}
 }
+
+// standsOut reports whether the loop's inputs wait for some time, and far longer than most nodes' do.
+func (l *Loop) standsOut(least time.Duration) bool { return l.waited > least+loopMargin*l.usual }
 
 // judge returns an event if the loop has become slow, or ceased to be.
 func (l *Loop) judge(now clock.Instant) []event.Event {

@@ -1,7 +1,7 @@
 // Package liveness decides from heartbeats how far each peer can be relied on. A wrong guess costs time, never safety.
 //
-// A peer is in one state of [Health]: the first line of this table that fits. Peers.assess is the only code that
-// decides it.
+// A peer is in one state of [Health]: the first line of this table that fits. Peers.assess decides it, except
+// for the strangers of a large cluster, which are sent probes in place of heartbeats (probe.go).
 //
 //	state        when                                                     so it gets
 //	Down         its heartbeats stop, or show that it no longer hears     nothing: its groups elect new leaders, and
@@ -75,7 +75,7 @@ type View interface {
 	Fading(id plan.NodeID, within time.Duration) bool
 	// KeepsUp reports whether a node is not Silent, and has taken in all but the last moment's messages from this one.
 	KeepsUp(plan.NodeID) bool
-	// MayInquire reports whether Watchlist.Inquire would get heartbeats going with a node.
+	// MayInquire reports whether Watchlist.Inquire would find out about a node.
 	MayInquire(plan.NodeID) bool
 
 	// RTT returns the round trip to a node, or failing that to another in its site.
@@ -156,6 +156,9 @@ func (p *Peers) DownFor(id plan.NodeID) time.Duration {
 		return 0
 	}
 	peer := p.byID[id]
+	if !peer.linked() {
+		return p.overdueBy(peer)
+	}
 	if peer.wasAlive {
 		return time.Nanosecond // the next Tick will notice
 	}
@@ -165,7 +168,7 @@ func (p *Peers) DownFor(id plan.NodeID) time.Duration {
 // Lost implements View. A detour is often found before the node is Down, and nothing else would then tell of the loss.
 func (p *Peers) Lost(id plan.NodeID, sentAt clock.Instant) bool {
 	peer := p.byID[id]
-	return peer != nil && (sentAt < peer.reroutedAt || peer.suspected(p.now()))
+	return peer != nil && (sentAt < peer.reroutedAt || peer.suspected(p.now()) || p.overdueBy(peer) > 0)
 }
 
 // RecentFailure implements View.

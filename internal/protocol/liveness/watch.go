@@ -26,7 +26,7 @@ const (
 
 // A Watchlist chooses the peers with which a node exchanges heartbeats: those that share its groups, a few witnesses
 // in every site, and a bounded number from which something is late. So their number follows the node's work, and not the
-// size of the cluster.
+// size of the cluster. In a large cluster it only probes those last, so that the same holds of the node that is late.
 type Watchlist struct {
 	peers     *Peers
 	began     clock.Instant
@@ -35,6 +35,7 @@ type Watchlist struct {
 
 	inquiries                  [maxInquiries]slot
 	awaitedNear, awaitedRemote [maxAwaited]slot
+	probing
 }
 
 // Watch keeps heartbeats going with a node for the next several seconds.
@@ -152,31 +153,55 @@ func (w *Watchlist) Await(id plan.NodeID, since clock.Instant) {
 	if id == p.self {
 		return
 	}
-	switch peer := p.peer(id); {
-	case peer.site != p.home:
-		w.renew(id, w.awaitedRemote[:])
-		w.watchInSlot(id, w.awaitedRemote[:])
-	case p.clock.Since(max(since, peer.syncedAt)) > quietFor:
-		w.renew(id, w.awaitedNear[:])
-		if wasLinked := peer.linked(); w.watchInSlot(id, w.awaitedNear[:]) && !wasLinked {
-			peer.linkedAt = p.clock.Now().Add(nearAnswerWithin - firstAnswerWithin)
-		}
+	peer := p.peer(id)
+	near, quiet := peer.site == p.home, p.clock.Since(max(since, peer.syncedAt)) > quietFor
+	if near && !quiet {
+		return
 	}
+	w.renew(id, w.awaited(peer))
+	switch wasLinked := peer.linked(); {
+	case w.probes:
+		if quiet {
+			w.probe(peer)
+		}
+	case w.watchInSlot(id, w.awaited(peer)) && near && !wasLinked:
+		peer.linkedAt = p.clock.Now().Add(nearAnswerWithin - firstAnswerWithin)
+	}
+}
+
+// awaited returns the slots for a peer whose answer is late.
+func (w *Watchlist) awaited(peer *peer) []slot {
+	if peer.site == w.peers.home {
+		return w.awaitedNear[:]
+	}
+	return w.awaitedRemote[:]
 }
 
 // AllLate reports whether this node awaits as many of its site as it may, while heartbeats at large are late too.
 // Another replica is then unlikely to answer sooner, and asking it costs more connections.
 func (w *Watchlist) AllLate() bool {
-	return !w.peers.timing.punctual() && w.free(w.awaitedNear[:]) == nil
+	return !w.peers.timing.punctual() && (w.free(w.awaitedNear[:]) == nil || !w.mayProbe(true))
 }
 
 // Inquire is Watch for a node with which this one may have no other dealings. It reports false, and does nothing, if
 // there are too many of those. It prolongs no watch, so that each does end.
 func (w *Watchlist) Inquire(id plan.NodeID) bool {
-	return w.exchanging(id) || w.watchInSlot(id, w.inquiries[:])
+	switch {
+	case w.exchanging(id):
+	case !w.mayInquire(id):
+		return false
+	case w.probes:
+		w.probe(w.peers.peer(id))
+	default:
+		w.watchInSlot(id, w.inquiries[:])
+	}
+	return true
 }
 
 func (w *Watchlist) mayInquire(id plan.NodeID) bool {
+	if p := w.peers; w.probes {
+		return w.exchanging(id) || p.Health(id) != Unknown || w.mayProbe(p.members.SiteOf(id) == p.home)
+	}
 	return w.exchanging(id) || w.free(w.inquiries[:]) != nil
 }
 

@@ -83,6 +83,7 @@ type Peers interface {
 	Connected() bool
 	AnySuspected() bool
 	SilentVoter(plan.NodeID) bool
+	Watched(plan.NodeID) bool
 	Linked() plan.Nodes
 }
 
@@ -411,7 +412,8 @@ func (r *Router) inSite(id plan.NodeID) bool {
 // unreached reports whether a part's node has had time to be dialled, and has answered no heartbeat. If the link is cut,
 // no detour is sought until its first answer is a second late, whereas the group's other replicas may have one already.
 func (r *Router) unreached(p *part) bool {
-	return r.Peers.Health(p.to) == liveness.Unknown && r.Clock.Since(p.sentAt) > 3*r.Peers.RTT(p.to)+2*liveness.Interval
+	unheard := r.Peers.Watched(p.to) && r.Peers.Health(p.to) == liveness.Unknown
+	return unheard && r.Clock.Since(p.sentAt) > 3*r.Peers.RTT(p.to)+2*liveness.Interval
 }
 
 // proceed sends more of a job once half of its window is free, and ends it when nothing is left.

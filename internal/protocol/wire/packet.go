@@ -151,6 +151,9 @@ var messages = codec.NewUnion(map[codec.Number]Message{
 	60: &MemberQuery{},
 	61: &MemberReport{},
 
+	70: &HealthProbe{},
+	71: &HealthReport{},
+
 	90: &FeedOrders{},
 	91: &FeedUpdates{},
 	// 37 to 39 are retired.

@@ -303,6 +303,7 @@ func (r *Rig) Linked() plan.Nodes                        { return plan.Nodes{2, 
 func (r *Rig) Await(plan.NodeID, clock.Instant)          {}
 func (r *Rig) Inquire(plan.NodeID) bool                  { return true }
 func (r *Rig) SilentVoter(plan.NodeID) bool              { return false }
+func (r *Rig) Watched(plan.NodeID) bool                  { return true }
 func (r *Rig) AllLate() bool                             { return false }
 
 func (r *Rig) Health(id plan.NodeID) liveness.Health {
