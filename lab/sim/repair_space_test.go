@@ -78,3 +78,60 @@ func TestALostNodesReplicasGoToTheNodeThatTakesItsName(t *testing.T) {
 		s.expect(20*time.Second, s.settled)
 	}
 }
+
+// A node of site D, which has only learners, is down for so long that their repair begins. No snapshot has arrived when it
+// returns, or else it stays away.
+func TestARepairYieldsToTheNodesReturn(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{true, false} {
+		const first, nodes, groups = 4, 3, 12
+		s := startScript(t, newWorld(1, nil), []int{1, 1, 1, nodes}, func(from, to int) time.Duration {
+			return time.Duration(1+max(from, to)) * 20 * time.Millisecond
+		})
+		s.scenario.logBytes = 0 // production's, from the next boot
+		s.move(0, 1, 2, 3, first)
+		for i := range groups {
+			key, voters := fmt.Sprint(keyName(0), 10000+i), plan.Nodes{1, 2, 3}
+			s.mustSplit(key)
+			s.aim(key, plan.Layout{
+				Protocol: plan.Owner, Leader: 1, Replicas: voters.With(plan.NodeID(first + i%nodes)), Voters: voters, Readers: plan.Nodes{1},
+			})
+			s.sleep(time.Second)
+		}
+		s.control()
+		s.expect(20*time.Second, s.pinTo(plan.Owner, "A"))
+		s.sleep(5 * time.Second)
+
+		const away = first + 1
+		had, mend := s.dataReplicas(away), s.drop(snapshotOffers)
+		homes := func() (kept, others int) {
+			for _, r := range had {
+				replicas := s.leaders()[r.State().Span.Start].State().Plan.Replicas
+				if others += len(replicas.Without(away)) - 3; replicas.Has(away) {
+					kept++
+				}
+			}
+			return kept, others
+		}
+		s.crash(s.byID[away])
+		s.sleep(monitor.LostAfter + 2*time.Second)
+		if _, others := homes(); others != len(had) || others == 0 {
+			t.Fatalf("the repair of %d of %d replicas has begun", others, len(had))
+		}
+		s.sleep(10 * time.Second)
+		if returns {
+			s.boot(s.byID[away], false)
+			s.sleep(5 * time.Second)
+		}
+		offers := 0
+		mend()
+		s.tally(&offers, snapshotOffers)
+		s.sleep(3 * time.Second)
+		switch kept, others := homes(); {
+		case returns && (kept != len(had) || others > 0 || offers > 0):
+			t.Errorf("it has kept %d of %d replicas, its neighbours have %d, and %d snapshots were offered", kept, len(had), others, offers)
+		case !returns && (kept > 0 || others != len(had)):
+			t.Errorf("%d of %d replicas are still on the lost node, and its neighbours have %d", kept, len(had), others)
+		}
+	}
+}

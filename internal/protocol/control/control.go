@@ -92,6 +92,8 @@ type Replica interface {
 	Lag(plan.NodeID) (time.Duration, bool)
 	// Owed returns about how many bytes a replica must be sent to catch up.
 	Owed(plan.NodeID) int64
+	// HasData reports false for a replica that is known to need a snapshot.
+	HasData(plan.NodeID) bool
 	// BetterLean reports whether a replica must be sent much history if it is to vote, which a learner does without.
 	BetterLean(plan.NodeID) bool
 }

@@ -76,6 +76,9 @@ func (p *planner) situationOf(group place.Group) *situation {
 		if p.replica.BetterLean(node) {
 			s.group.Lean = append(s.group.Lean, node)
 		}
+		if !p.replica.HasData(node) {
+			s.group.Empty = s.group.Empty.With(node)
+		}
 	}
 	bounds := view.Places.Bounds(&s.group, view.Backlogged())
 	if bounds.Sites == 0 {

@@ -74,6 +74,11 @@ func (c controlReplica) Owed(id plan.NodeID) int64 {
 	return c.size.Usage().TotalBytes
 }
 
+func (c controlReplica) HasData(id plan.NodeID) bool {
+	_, fromLog := c.replica.Leadership().Owed(id)
+	return fromLog
+}
+
 func (c controlReplica) BetterLean(id plan.NodeID) bool {
 	return c.Group() != plan.SystemGroup && c.shard.supplier.BetterLean(flatReplica{c.replica}, &c.size, id)
 }

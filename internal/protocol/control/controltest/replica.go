@@ -175,5 +175,8 @@ func (l *Log) Printf(format string, args ...any) {
 
 func (l *Log) String() string { return l.text.String() }
 
+// HasData implements control.Replica.
+func (r *Replica) HasData(plan.NodeID) bool { return true }
+
 // BetterLean implements control.Replica.
 func (r *Replica) BetterLean(plan.NodeID) bool { return false }

@@ -46,6 +46,7 @@ type Group struct {
 	Condition func(plan.NodeID) Condition
 	Crowded   plan.Nodes // those to which its leader has so many moves under way that it begins none which can wait
 	Lean      plan.Nodes // those that must be sent much history if they are to vote
+	Empty     plan.Nodes // those of its replicas that must be sent a snapshot
 	// Burdens, if set, reports whether a node could not safely be given many such groups at once.
 	Burdens func(plan.NodeID) bool
 	// Roomless, if set, reports whether a node has lately had no room for a replica.
@@ -253,7 +254,21 @@ func (a *arrangement) fillSite(site, wanted int) {
 	slices.SortStableFunc(serving, a.group.byMerit)
 	a.serving[site] = serving
 	a.layout.Replicas = slices.Concat(a.layout.Replicas, staying, serving)
+	unready := func(node plan.NodeID) bool { return !a.established(node) }
+	if i := slices.IndexFunc(leaving, a.mayReturn); i >= 0 && slices.ContainsFunc(staying, unready) {
+		a.layout.Replicas = append(a.layout.Replicas, leaving[i])
+	}
 }
+
+// mayReturn reports whether a lost replica could still catch up from the log. It then stays, with no role, until the one that
+// replaces it has caught up. If its node is back by then, byMerit prefers it, and the repair is given up.
+func (a *arrangement) mayReturn(node plan.NodeID) bool {
+	g := a.group
+	return a.Active(node) && g.Condition(node) == Lost && !g.empty(node) && !g.Moves.leaves(node) && (g.Roomless == nil || !g.Roomless(node))
+}
+
+// empty reports whether a node has no replica, or none that the log can bring up to date.
+func (g *Group) empty(node plan.NodeID) bool { return g.Empty.Has(node) || !g.Plan.Replicas.Has(node) }
 
 // successor returns the node that has taken the name of a removed one on which the group still has a replica, or zero. It
 // came with an empty disk, so it can take all of that one's replicas, which would otherwise have to move twice.
@@ -296,21 +311,23 @@ func (a *arrangement) held(site int) []plan.NodeID {
 	return nodes
 }
 
-// byMerit puts first the replicas that answer, and among them those that already have roles.
+// byMerit puts first the replicas that answer, among them those that already have roles, and then those that need no snapshot.
 func (g *Group) byMerit(x, y plan.NodeID) int {
 	goal := &g.Plan.Goal
 	demerit := func(node plan.NodeID) int {
 		switch condition := g.Condition(node); {
 		case condition >= Down && !goal.Voters.Has(node):
-			return 6
+			return 7
 		case condition >= Down:
-			return 5
+			return 6
 		case node == goal.Leader:
 			return 0
 		case goal.Readers.Has(node):
 			return 1
 		case goal.Voters.Has(node):
 			return 2
+		case condition == Behind && g.empty(node):
+			return 5
 		default:
 			return 3 + int(condition)
 		}
