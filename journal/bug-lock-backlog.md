@@ -30,5 +30,13 @@ An abort takes about as long as the link that it saves. The last row is the most
 **What fixed a part of it.** Transactions that only overwrite a key now [hold it together](shared-locks.md). Once a writer has waited for half a second, all that can in its group do so.
 The hour of `chaos` has not been run again since.
 
-**The tests.** No key in them has more than two writers, and the slowest transaction takes 0.21 s with no fault. With the link between the two leaders cut it took 2.8 s, and takes 0.84 s in
+## The leaders' queries ran out
+
+A leader whose keys are wanted asks a transaction's other groups for their records. That shortens each lock, and lets a waiting prepare commit with no lock at all. It had room for 1,024 such queries, and kept each for 5 s, though
+most are done in a tenth of that. So beyond about 200 contended transactions a second it stopped asking, and each took its lock in turn, for a whole round trip. A model found this by reading, while it was fixing [the sold-out counter](bug-sold-out-counter.md).
+A query is now forgotten once its transaction has left the group, and there is room for 16,384. The end of `serve/testdata/last` shows it.
+
+## Tests
+
+**Chains.** No key in them has more than two writers, and the slowest transaction takes 0.21 s with no fault. With the link between the two leaders cut it took 2.8 s, and takes 0.84 s in
 `sim.TestWaitsForLocksDoNotAddUpWhileALinkIsCut`. `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut` sends writes that cannot share, and is expected to fail.

@@ -112,6 +112,9 @@ type (
 		Shares bool
 		Waited LockWait // these two are as in a Write
 		User   string
+		// CommitsElse has it prepare although it is refuted, so that Else is read at the transaction's own revision. It needs
+		// version.Release4.
+		CommitsElse bool
 	}
 	// Refuse makes sure that a request never takes effect on Keys, unless it already has. It is two-phase commit's vote
 	// of no, and anybody may ask for it. It does nothing to keys that are already prepared, which keep their vote.
@@ -387,6 +390,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 	codec.Bool(c, 190, &p.Shares)
 	codec.Uint(c, 271, &p.Waited)
 	codec.String(c, 300, &p.User)
+	codec.Bool(c, 340, &p.CommitsElse)
 }
 
 // Code implements codec.Value.

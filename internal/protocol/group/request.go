@@ -214,7 +214,7 @@ func (s *State) prepare(store kv.Writer, p *Prepare, e Entry, f kv.Footprint) er
 		s.taintAll()
 	}
 	record := newRecord(p.ID(), f.All)
-	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() {
+	if verdicts.Refutes(p.Txn) && p.Txn.ElseOnlyReads() && !p.CommitsElse {
 		// Taking no lock for a transaction that has already lost keeps hot keys moving.
 		record.Outcome = Outcome{Status: Refuted, Revision: max(e.Stamp, s.Closed+1)}
 	} else {

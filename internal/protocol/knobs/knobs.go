@@ -182,7 +182,7 @@ func Default() Knobs {
 		WoundAfter:          100 * time.Millisecond,
 		LostAfter:           300 * time.Millisecond,
 		MaxRecoveries:       4096,
-		MaxEarlyResolutions: 1024,
+		MaxEarlyResolutions: 16384,
 		OrphansEvery:        5 * time.Second,
 
 		ClosingInterval:    25 * time.Millisecond,

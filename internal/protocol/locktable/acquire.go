@@ -45,6 +45,8 @@ type Decision struct {
 	// them arrived. For one that has waited before, they say only whether there are any.
 	Ahead   int
 	Longest time.Duration
+	// Undecidable is a key on which its verdicts depend on how the pending shares end, or "".
+	Undecidable string
 }
 
 // Acquire decides whether the leader may propose a write or a prepare now. If it is granted, it must be proposed
@@ -61,6 +63,7 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 		d.Ahead, d.Longest = t.olderWriters(w)
 	}
 	w.undecidable = t.state.Undecidable(w.Shares)
+	d.Undecidable = w.undecidable
 	if d.Ahead == 0 {
 		d.Holders = t.holders(w)
 		if len(d.Holders) == 0 && w.undecidable == "" {

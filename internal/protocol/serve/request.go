@@ -33,6 +33,7 @@ type Request struct {
 	addsKeys *bool          // whether it writes a new key; nil until that has been looked up
 	paced    bool           // it has been charged to the allowance of a replica that must not fall far behind
 	offered  bool           // its Shares have been worked out
+	deferred bool           // it waits for its transaction's other groups to prepare; see last.go
 	atLeader group.LockWait // by its entry
 	copies   int            // the most bytes of stored values that it may copy, when that was last worked out
 

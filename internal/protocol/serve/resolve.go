@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -28,28 +29,31 @@ type Resolution struct {
 
 	own    keys.Set
 	others group.Outcome // zero until they are all in, or one of them shows the transaction's outcome
+	ended  bool          // the query has, with an answer or without
 	since  clock.Instant
 }
 
-// resolveEarly starts a resolution for a transaction, unless it has one.
-func (w *writePath) resolveEarly(id group.RequestID, own, everywhere keys.Set) {
-	if w.resolutions.Get(id) != nil || w.resolutions.Len() >= w.node.Knobs.MaxEarlyResolutions {
-		return
+// resolveEarly returns a transaction's resolution, and starts one if need be. It returns nil if it cannot.
+func (w *writePath) resolveEarly(id group.RequestID, own, everywhere keys.Set) *Resolution {
+	if r := w.resolutions.Get(id); r != nil || w.resolutions.Len() >= w.node.Knobs.MaxEarlyResolutions {
+		return r
 	}
 	others := everywhere.Without(own)
 	if len(others) == 0 {
-		return
+		return nil
 	}
 	r := &Resolution{Txn: id, Keys: others, own: own, since: w.node.Clock.Now()}
 	w.resolutions.Set(id, r)
 	w.out.Resolutions = append(w.out.Resolutions, r)
+	return r
 }
 
 // learnOthers takes in what a resolution has found.
 func (w *writePath) learnOthers(r *Resolution, others group.Outcome) {
 	if w.resolutions.Get(r.Txn) == r {
-		r.others = others
+		r.others, r.ended = others, true
 		w.resolveIfDecided(r.Txn)
+		w.resumeDeferred(r.Txn)
 		w.locks.Touch(r.own) // its prepare need not queue any more
 	}
 }
@@ -111,13 +115,26 @@ func (w *writePath) withOthers(prepare *group.Prepare, req *Request) *group.Prep
 	}
 	last := *prepare
 	last.Others = others
+	last.CommitsElse = last.CommitsElse || len(req.Shares) > 0 && w.node.Peers.Membership().Active(version.Release4)
 	return &last
 }
 
+// expireResolutions forgets those that have done their work, so that they leave room for others.
 func (w *writePath) expireResolutions() {
 	w.resolutions.DeleteFunc(func(r *Resolution) bool {
-		return w.node.Clock.Since(r.since) > w.node.Knobs.RequestLifetime
+		return r.ended && !w.underWay(r) || w.node.Clock.Since(r.since) > w.node.Knobs.RequestLifetime
 	})
+}
+
+// underWay reports whether a resolution's transaction has a request, an unapplied entry or a lock here.
+func (w *writePath) underWay(r *Resolution) bool {
+	if len(w.about(r.Txn)) > 0 {
+		return true
+	}
+	for range w.replica.Tail().InFlight(r.Txn) {
+		return true
+	}
+	return w.replica.State().LockedBy(r.Txn, r.own)
 }
 
 // awaitRecord serves a wire.Await, which is the other end of a resolution. It keeps another leader's query
@@ -131,6 +148,7 @@ func (w *writePath) awaitRecord(req *Request) {
 	case w.replica.Leads():
 		w.index(req)
 		w.refuseIfLost(req)
+		w.resumeDeferred(req.Txn)
 	default:
 		w.forwardToLeader(req)
 	}

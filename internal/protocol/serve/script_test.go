@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group/grouptest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
@@ -30,7 +31,7 @@ import (
 //	read rev=N [again]                        one at a revision that its client has named, or its second round
 //	replay rev=N, status [rev=N] [whole], await, ping, order    other requests
 //	withdraw txn=r, recall, close             other inputs of a handler
-//	heard txn=t [rev=N]                       other groups have prepared a transaction, or with no rev, refused it
+//	heard txn=t [rev=N|nothing]               other groups have prepared a transaction, or with neither, refused it
 //	found txn=t rev=N|above=N|refused|opaque|nothing    what the oldest inquiry about a transaction has found
 //	clock rev=N                               the clocks jump to a reading, though no time passes
 //	log freeze|thaw|key=K|voters=(1,2)        the leader proposes a change of span or plan
@@ -39,6 +40,7 @@ import (
 //	joint voters=(1,2)                        the node at= is halfway through a change to those voters
 //	set FLAG, clear FLAG                      of the nodes at=; see cluster_test.go
 //	hold KIND [at=(2,3)], release KIND, lose KIND    log, closings, requests, replies or evaluations
+//	finalize                                  the cluster's version is the latest
 //	knob NAME=N, refusals
 //	advance D, then D                         time passes; "then" carries on with the advance before it
 //
@@ -98,6 +100,8 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) {
 		fallthrough
 	case "release":
 		delete(s.held, d.CmdArgs[0].Key)
+	case "finalize":
+		s.members.Version = version.At(version.Latest)
 	case "knob":
 		name := d.CmdArgs[0].Key
 		reflect.ValueOf(&s.knobs).Elem().FieldByName(name).SetInt(int64(grouptest.Int(t, d, name, 0)))
@@ -157,7 +161,9 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 		s.reshape(t, d, n)
 	case "heard":
 		outcome := group.Outcome{Status: group.Prepared, Revision: rev}
-		if rev == 0 {
+		if d.HasArg("nothing") {
+			outcome.Status = 0
+		} else if rev == 0 {
 			outcome.Status = group.Refused
 		}
 		i := slices.IndexFunc(n.resolutions, func(r *serve.Resolution) bool { return r.Txn == id })

@@ -25,6 +25,7 @@ type writePath struct {
 	resolutions  hashmap.Map[group.RequestID, *Resolution] // bounded by Knobs.MaxEarlyResolutions
 	keepsDamage  bool                                      // see Handler.SetKeepsDamage
 	sharingUntil clock.Instant                             // until then, every prepare offers to share its locks
+	atBound      map[string]*boundKey
 }
 
 // start begins an attempt at a request that needs the leader.
@@ -66,7 +67,7 @@ func (w *writePath) write(req *Request, command group.Request) {
 		w.propose(req, command)
 	case w.replica.State().UsesDoubted(req.Footprint), w.replica.State().Cordons.Bars(req.Footprint):
 		w.refuse(req)
-	case w.admitWrite(req) && w.admitComparisons(req) && w.acquire(req) && w.admitCostly(req):
+	case w.admitWrite(req) && w.admitComparisons(req) && w.admitLast(req) && w.acquire(req) && w.admitCostly(req):
 		w.propose(req, command)
 	}
 }
@@ -96,6 +97,9 @@ func (w *writePath) answerIfDecided(req *Request) bool {
 		reply.Failure = kv.Cordoned
 	case w.locks.MeetsStaleLock(&req.Waiter):
 		reply.Failure = kv.Locked
+	}
+	if req.Writes() {
+		w.noteVerdicts(req, outcome)
 	}
 	w.finish(req, reply)
 	return true
@@ -301,6 +305,7 @@ func (w *writePath) tick(committed commitsKnown) {
 		w.restart(w.locks.Wake(changed))
 	}
 	w.expireResolutions()
+	w.expireAtBound()
 	if w.replica.Leads() {
 		w.recoverLocks(committed)
 	}
@@ -308,7 +313,7 @@ func (w *writePath) tick(committed commitsKnown) {
 
 func (w *writePath) busy() bool {
 	locked := w.replica.Leads() && len(w.replica.State().Locks()) > 0
-	return locked || w.resolutions.Len() > 0
+	return locked || w.resolutions.Len() > 0 || len(w.atBound) > 0
 }
 
 // A leaderView shows the lock table what the write path knows. It implements locktable.Leader.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/route"
@@ -59,7 +60,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 	job.Body = func(span keys.Span) wire.Body {
 		prepare := &group.Prepare{
 			Ticket: c.tickets.ticket(a.id), Age: op.age, Attempt: uint8(min(op.attempts, 255)),
-			Txn: cutter.Part(span), Everywhere: all,
+			Txn: cutter.Part(span), Everywhere: all, CommitsElse: op.commitsElse,
 		}
 		if home != nil && !span.Contains(home.Key) {
 			prepare.Everywhere, prepare.Home = nil, home
@@ -163,7 +164,8 @@ func (a *attempt) abandon(all keys.Set) {
 }
 
 // refuted ends a transaction that a group has found to take Else at a revision, which writes nothing. If that
-// reads, it is run as a read, in which the comparisons may turn out to hold after all.
+// reads, it is run as a read, in which the comparisons may turn out to hold after all. They could go on changing
+// between its attempts and its reads, so the next attempt commits whichever branch it takes.
 func (c *Coordinator) refuted(op *operation, at kv.Revision) {
 	if len(op.txn.Else) == 0 {
 		op.reveals = max(op.reveals, at)
@@ -175,6 +177,7 @@ func (c *Coordinator) refuted(op *operation, at kv.Revision) {
 	reading.footprint = reading.txn.Footprint()
 	reading.done = func(result kv.Result, err error) {
 		if err == nil && result.Succeeded {
+			op.commitsElse = c.Peers.Membership().Active(version.Release4)
 			c.retry(op, c.writeAcross)
 		} else {
 			c.end(op, result, err)

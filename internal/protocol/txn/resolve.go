@@ -109,16 +109,18 @@ func (r *resolver) resolve(id group.RequestID, all keys.Set, outcome tally, done
 
 // Await collects the prepare records for some keys as they are logged, and forces none. A leader of the
 // transaction's other keys uses it to release its locks early. It continues with the records' sum, or with the
-// outcome if one of them shows it, unless it gives up.
+// outcome if one of them shows it, or with the zero outcome if it gives up.
 func (r *resolver) Await(id group.RequestID, on keys.Set, done func(group.Outcome)) {
 	if r.tooWideToQuery(on) {
+		r.after(0, func() { done(group.Outcome{}) })
 		return
 	}
 	job := r.job(on, func(part keys.Set) wire.Body { return &wire.Await{Request: id, Keys: part} })
 	r.collect(job, group.Outcome{Status: group.Prepared}, func(sum tally, err error) {
-		if err == nil && sum.Status != 0 {
-			done(sum.Outcome)
+		if err != nil || sum.Status == 0 {
+			sum = tally{}
 		}
+		done(sum.Outcome)
 	})
 }
 

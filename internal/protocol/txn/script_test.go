@@ -201,6 +201,9 @@ func describe(body wire.Body) string {
 		if prepare, ok := b.Request.(*group.Prepare); ok && prepare.Home != nil {
 			detail += ", home " + routetest.Names(prepare.Home.Keys())
 		}
+		if prepare, ok := b.Request.(*group.Prepare); ok && prepare.CommitsElse {
+			detail += ", commits Else"
+		}
 		if write, ok := b.Request.(*group.Write); ok && write.Txn.Then[0].Span == keys.Point(keys.User("ticket")) {
 			detail += fmt.Sprintf(", resolved from %d to below %d", write.Ticket.ResolvedFrom, write.Ticket.LowWater)
 		}

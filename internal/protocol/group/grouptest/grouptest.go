@@ -10,7 +10,7 @@
 // A key may be a range, a..z. The comparison a@10 holds if a was last modified at revision 10, and a:v if its value is v.
 // Transactions are numbered
 // in the order in which they are first named, and come from boot 1 of node 1 unless boot= or node= is given then.
-// rows=N puts row0000 and so on, bytes=N pads each value, and count=a..z counts keys.
+// rows=N puts row0000 and so on, bytes=N pads each value, and count=a..z counts keys. take=a adds -1 down to 0, and give=a adds 1.
 // low-water= and resolved-from= name the transactions that go in the ticket's fields.
 package grouptest
 
@@ -70,10 +70,13 @@ func Txn(t testing.TB, d *datadriven.TestData) *kv.Txn {
 		}
 		return ops
 	}
+	add := func(text string) kv.Op {
+		return kv.Op{Kind: kv.OpPut, Value: []byte(text), IgnoreValue: true, MustExist: true}
+	}
 	put := kv.Op{Kind: kv.OpPut, Value: []byte(value + strings.Repeat(".", Int(t, d, "bytes", 0)))}
 	txn := &kv.Txn{
 		Then: slices.Concat(ops("get", kv.Op{Kind: kv.OpRange}), ops("put", put), ops("del", kv.Op{Kind: kv.OpDelete}),
-			ops("count", kv.Op{Kind: kv.OpRange, Query: &kv.Query{CountOnly: true}})),
+			ops("count", kv.Op{Kind: kv.OpRange, Query: &kv.Query{CountOnly: true}}), ops("take", add("add -1 min 0")), ops("give", add("add 1"))),
 		Else: ops("else-put", put),
 	}
 	for i := range Int(t, d, "rows", 0) {
@@ -90,6 +93,7 @@ func Txn(t testing.TB, d *datadriven.TestData) *kv.Txn {
 		rev, _ := strconv.ParseInt(at, 10, 64)
 		txn.If = append(txn.If, kv.Compare{Span: span(key), Target: kv.TargetModified, Number: rev})
 	}
+	txn.CompareBounds()
 	return txn
 }
 
