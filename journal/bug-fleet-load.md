@@ -29,6 +29,8 @@ Only batches that were being held are affected. A leader with an older build sti
 
 ## The false limits
 
+The rule below has been [replaced](bug-late-nodes-fill-a-link.md), and its marked test passes.
+
 Sites took links that carry over 5 Gbit/s to be full at as little as 33 Mbit/s. In the benchmark that followed, 4,200 of 8,900 logged switches were to relieve them.
 The delay between two sites was a mean over bytes. So a burst to one node of twenty, such as a snapshot, decided it, while the others saw 1 to 5 ms.
 

@@ -46,6 +46,7 @@ A full link is learned later, or not at all, while nodes stall for as long as it
 **What is left.** A false verdict is still possible, and nothing withdraws it sooner than before: those that were seen lasted 11 to 41 s. It can slow a site, but no longer holds up a change.
 The simulation's shortage of CPU did not bring one about in 24 more cases, since there only the loops are short, and their stalls are allowed for. So
 `sim.TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain`, which passes since [a first queue must be 100 ms](link-scheduler.md), delays a node's packets before its loop sees them, as starved goroutines of the transport would. That this is
-what happens on real nodes is a guess. With a delay of 150 ms for 3 s, the link was still held to be full a minute later: `sim.TestALinkIsNotHeldToBeFullAfterPacketsHaveWaitedLongerForCores` is marked.
+what happens on real nodes is a guess. With a delay of 150 ms for 3 s, the link was still held to be full a minute later: `sim.TestALinkIsNotHeldToBeFullAfterPacketsHaveWaitedLongerForCores` was marked, and passes since
+[a queue is weighed against what the link has delivered](bug-late-nodes-fill-a-link.md).
 
 A pin could also hang for another reason, which has nothing to do with links: see [bug-pin-to-backlogged-site.md](bug-pin-to-backlogged-site.md).

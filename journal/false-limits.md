@@ -25,6 +25,8 @@ A link of over 40 Mbit/s a node is not learned while the site's cores are full. 
 
 ## What is left
 
+[A later entry](bug-late-nodes-fill-a-link.md) takes up the last two.
+
 - A container's CPU quota does not show as full cores.
 - A limit of one machine, such as its network card, is still taken for the site's.
 - [A packet that waits for a core at a low rate](bug-stuck-switch.md) still looks queued.

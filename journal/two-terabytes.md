@@ -103,6 +103,7 @@ Its one follower was in a site that took its link to be full. Two generators gav
 
 No link was capped. Nodes logged "this site's link has been full" 4,470 times, with limits as low as 14 Mbit/s: 692 times while the store was empty, 1,926 in the load, and 443 in the closure.
 That caused 523 of the closure's switches, which is two thirds, and 896 transfers of leaders in the load. A site has 76 nodes, so nearly always some are late, and one of those may be enough. [The rule against false limits](bug-fleet-load.md#the-false-limits) was tried on 100 nodes at most.
+[It has its own entry](bug-late-nodes-fill-a-link.md), with the causes and the fixes.
 
     newark-230 "this site's link has been full, so plans will be kept within it" direction=out mbit=53
 

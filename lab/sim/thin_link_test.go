@@ -112,9 +112,6 @@ func TestALinkIsNotHeldToBeFullOnceItsNodeHasCoresAgain(t *testing.T) {
 
 func TestALinkIsNotHeldToBeFullAfterPacketsHaveWaitedLongerForCores(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-stuck-switch.md", `is still held to be full`) {
-		return
-	}
 	delayPacketsAtNode3(t, 150*time.Millisecond)
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 func TestALinkThatOneGroupFillsIsLearnedBySixNodes(t *testing.T) {
@@ -16,9 +15,6 @@ func TestALinkThatOneGroupFillsIsLearnedBySixNodes(t *testing.T) {
 
 func TestALinkThatOneGroupFillsIsLearnedByEightNodes(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-fleet-load.md", `has learned no limit`) {
-		return
-	}
 	fillLinkWithOneGroup(t, 8)
 }
 

@@ -240,6 +240,8 @@ func (c *Controller) Receive(from plan.NodeID, message wire.Message) {
 	case *advice.LoadReport:
 		c.monitor.Hear(from, msg)
 		c.shared.balancer.Hear(from, msg)
+	case *advice.LinkReport:
+		c.monitor.HearLink(from, msg)
 	case *advice.GiveWay:
 		c.monitor.GiveWay(from)
 	case *advice.Traffic:
@@ -394,6 +396,7 @@ func (c *Controller) sendLoadReport(linked plan.Nodes) {
 			c.Output().Send(peer, report)
 		}
 	}
+	c.sendLinkReport(linked, report)
 }
 
 // visit sends a replica's traffic to its leader and, if that is this node, evaluates the group when it is time to.

@@ -71,7 +71,7 @@ type Output struct {
 func (o *Output) Send(to plan.NodeID, m wire.Message) {
 	lane := wire.Client
 	switch m.(type) {
-	case *advice.LoadReport, *advice.GiveWay, *advice.Reserve, *advice.Reserved:
+	case *advice.LoadReport, *advice.LinkReport, *advice.GiveWay, *advice.Reserve, *advice.Reserved:
 		lane = wire.Control
 	}
 	o.Messages = append(o.Messages, wire.Envelope{To: to, Lane: lane, Message: m})

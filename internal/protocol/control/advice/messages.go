@@ -26,6 +26,7 @@ func init() {
 		30: &Reserve{},
 		31: &Reserved{},
 		36: &GiveWay{},
+		75: &LinkReport{},
 	})
 }
 
@@ -38,6 +39,13 @@ type (
 		Disk    place.Disk
 		Offer   reserve.Amount // what the peer may send it without asking first, until the next LoadReport
 		Price   float64        // the share of its loop that a unit of work takes
+		Traffic capacity.Report
+	}
+
+	// LinkReport is the part of a LoadReport that is about links. It goes between the nodes that speak for a site's link
+	// and those of that site with which they exchange no heartbeats. It needs version.Release4.
+	LinkReport struct {
+		Busy    float64
 		Traffic capacity.Report
 	}
 
@@ -122,6 +130,12 @@ func (m *LoadReport) Code(c *codec.Coder) {
 	codec.Struct(c, 4, &m.Offer)
 	codec.Float(c, 5, &m.Price)
 	codec.Struct(c, 6, &m.Traffic)
+}
+
+// Code implements codec.Value.
+func (m *LinkReport) Code(c *codec.Coder) {
+	codec.Float(c, 1, &m.Busy)
+	codec.Struct(c, 2, &m.Traffic)
 }
 
 // Code implements codec.Value.

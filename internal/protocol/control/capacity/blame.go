@@ -19,9 +19,6 @@ const (
 	maxAmbient = 25
 	// A link is full if this share of its bytes are in a queue that is attributed to it.
 	blamedShare = 1.0 / 3
-	// Where traffic reaches manyNodes of a site, its queue counts only as far as one in witnessShare of them have seen it.
-	// That overlooks a link which one connection fills, so it is not for smaller sites. See journal/bug-fleet-load.md.
-	manyNodes, witnessShare = 7, 3
 	// Two ends whose shares of queued bytes differ by less than this are told apart by their number of queues.
 	sameShare = 0.1
 	// A machine whose cores are this full, in percent, delays packets as a link would: in the node, in the kernel, and in any tunnel.
@@ -155,27 +152,32 @@ func (l *Learner) flows(sites []plan.Site) [][]Arrival {
 	for _, h := range l.heard {
 		reports[h.site]++
 	}
-	queues := make([][]float64, len(sites)*len(sites)) // of each flow, as each node that it reaches has reported
-	for _, h := range l.heard {
+	for i := range l.heard {
+		h := &l.heard[i]
 		for _, a := range h.Arrivals {
-			from, to := slices.Index(sites, a.From), slices.Index(sites, h.site)
-			if h.busy > tooBusy {
-				a.Queue = 0
+			if from, to := slices.Index(sites, a.From), slices.Index(sites, h.site); from >= 0 && to >= 0 {
+				flows[from][to].add(a.Bytes/reports[h.site], h.queueOnWay(a))
 			}
-			if from >= 0 && to >= 0 {
-				flows[from][to].add(a.Bytes/reports[h.site], a.Queue)
-				queues[from*len(sites)+to] = append(queues[from*len(sites)+to], a.Queue)
-			}
-		}
-	}
-	// A site's link delays many of its nodes. In a large site, a few always have queues of their own.
-	for i, seen := range queues {
-		if from, to := i/len(sites), i%len(sites); from != to && len(seen) >= manyNodes {
-			slices.Sort(seen)
-			flows[from][to].Queue = min(flows[from][to].Queue, seen[len(seen)-1-(len(seen)-1)/witnessShare])
 		}
 	}
 	return flows
+}
+
+// queueOnWay returns an arrival's queue, less what the node that reports it can explain. What comes from its own site
+// crosses no link, and is as late as the node makes it.
+func (h *heard) queueOnWay(a Arrival) float64 {
+	switch {
+	case h.busy > tooBusy:
+		return 0
+	case a.From == h.site:
+		return a.Queue
+	}
+	return max(a.Queue-h.queueFrom(h.site), 0)
+}
+
+// receivesLate reports whether what comes to the node from some other site queues on its way.
+func (h *heard) receivesLate() bool {
+	return slices.ContainsFunc(h.Arrivals, func(a Arrival) bool { return a.From != h.site && h.queueOnWay(a) > queueing })
 }
 
 // full returns the ends that are full. If most seem to be, the cause is one that they share, such as a

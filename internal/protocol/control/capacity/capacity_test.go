@@ -42,7 +42,7 @@ func (c *cluster) run(d time.Duration, traffic func(from, to int) flow) {
 				}
 			}
 			c.learners[node].Hear(c.now, plan.NodeID(node+1), site, c.busy[node], r)
-			r.Link = c.learners[node].Update(c.now, sites, plan.NodeID(node+1), site, 1)
+			r.Link, r.Queueing = c.learners[node].Update(c.now, sites, plan.NodeID(node+1), site, 1)
 			var sent Report
 			if err := codec.Unmarshal(codec.Marshal(&r), &sent); err != nil {
 				panic(err)
@@ -357,5 +357,22 @@ func TestAQueueThatFullCoresExplainIsNoLimit(t *testing.T) {
 			c.run(4*time.Second, test.traffic)
 			c.expect(t, test.want)
 		})
+	}
+}
+
+func TestTheLatenessOfOneSenderIsNoQueueOnItsSitesLink(t *testing.T) {
+	var m Meter
+	now := clock.Instant(time.Hour)
+	// The delays are in milliseconds, for three nodes in one site.
+	queue := func(delays ...time.Duration) float64 {
+		now = now.Add(time.Second)
+		for node, delay := range delays {
+			m.Received(Path{Peer: plan.NodeID(node)}, 100, 1, now.Add(-delay*time.Millisecond), now, 0)
+		}
+		return m.Read(now, "a", func(plan.NodeID) plan.Site { return "b" }, func(Path) int { return 0 }).Arrivals[0].Queue
+	}
+	queue(0, 0, 0)
+	if one, all := queue(900, 0, 0), queue(300, 300, 300); one != 0 || all != 300 {
+		t.Errorf("the queue is %v ms if one node is late, and %v if all are", one, all)
 	}
 }

@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/model"
@@ -14,6 +15,10 @@ const (
 	// fades, and much faster while there is a queue, since a link can shrink.
 	peakShare              = 0.75
 	peakFades, peakDoubted = time.Minute, 8 * time.Second
+	// Waits for a core delay packets too, at whatever rate they come. So a queue shows a limit at once only if the link
+	// delivers more than it has without one, and many nodes see it. Failing one of those it must stand for doubtLasts,
+	// and failing both, until what the link has delivered has faded. That takes provenFades while there is no queue.
+	doubtLasts, provenFades = 3200 * time.Millisecond, 10 * time.Minute
 	// A full link's rate is level: successive readings differ by less than this share.
 	level = 0.15
 	// An estimate that has been exceeded by this factor was no limit.
@@ -55,6 +60,11 @@ type estimate struct {
 	previous float64       // everything's at the last update, if the link may have been full then
 	pressure float64
 
+	calm     [5]float64    // the foreground at the last updates, or zero where there was a queue or a known limit
+	proven   float64       // the most that it has kept up through all of those
+	stood    time.Duration // for how long there has been a queue
+	doubtful bool          // the capacity is no more than proven
+
 	flows    float64       // the background's rate over that of its largest flow, at its highest of late
 	heldBack time.Duration // for how long background traffic has been, since the last probe
 	probing  time.Duration // what is left of the probe that is under way
@@ -70,7 +80,8 @@ type sign uint8
 
 const (
 	noQueue     sign = iota
-	someQueue        // a queue has been attributed to it
+	lonelyQueue      // a queue has been attributed to it, which only a few of many nodes see
+	someQueue        // or which enough of them do
 	sharedQueue      // which many connections and several nodes share, none of them short of time
 )
 
@@ -90,7 +101,7 @@ func (e *estimate) update(elapsed time.Duration, r Rate, seen sign, opposite flo
 	e.peak = max(e.rate, e.peak*(1-weight(elapsed, fades)))
 
 	plausible := total > max(leastCapacity, peakShare*e.peak)
-	queued = queued && plausible
+	queued = e.believes(elapsed, r.Foreground, total, seen) && plausible
 	// Background traffic yields before there is a queue to speak of, so a probe finds the limit without one. A limit that
 	// is only presumed has no pace, and so is always being probed.
 	limit, unpaced := e.capacity, e.probing > 0 && e.probing < probeLasts/2
@@ -106,6 +117,39 @@ func (e *estimate) update(elapsed time.Duration, r Rate, seen sign, opposite flo
 	pipe := Pipe{Capacity: max(e.capacity, e.rate), Used: e.used}
 	pipe.Pressure, pipe.Pace = e.press(elapsed, pipe, queued), e.pace(elapsed, pipe, r, queued)
 	return pipe
+}
+
+// believes weighs what has been seen of a queue against what the link has delivered, and reports whether the link is full.
+func (e *estimate) believes(elapsed time.Duration, foreground, total float64, seen sign) bool {
+	copy(e.calm[1:], e.calm[:])
+	e.calm[0] = 0
+	if seen == noQueue {
+		if e.doubtful && e.capacity > 0 && e.stood == 0 && min(e.used, foreground) > (1-level/3)*e.capacity {
+			e.forget(0) // it carries as much again, with no queue
+		}
+		e.stood = 0
+		if e.capacity == 0 {
+			e.calm[0] = foreground
+			e.proven = max(slices.Min(e.calm[:]), e.proven*(1-weight(elapsed, provenFades)))
+		}
+		return false
+	}
+	e.stood += elapsed
+	more, lasts := total > (1+level/2)*e.proven || math.Abs(total-e.former) < level*total/2, e.stood >= doubtLasts
+	switch {
+	case e.capacity > 0:
+		return true
+	case lasts: // a link can shrink
+		e.proven *= 1 - weight(elapsed, peakDoubted)
+	}
+	believed := more && lasts || (more || lasts) && seen != lonelyQueue
+	e.doubtful = believed && !more
+	return believed
+}
+
+// forget drops the capacity, and keeps a former one.
+func (e *estimate) forget(former float64) {
+	e.capacity, e.former, e.left, e.sure, e.doubtful = 0, former, 0, false, false
 }
 
 // presume returns p, or if that has no limit, one with the capacity of the other direction. Most links are as wide one
@@ -143,9 +187,9 @@ func (e *estimate) learn(elapsed time.Duration, total float64, seemsFull, shared
 		}
 	case e.capacity == 0:
 	case e.rate > disproved*e.capacity:
-		e.capacity, e.former, e.left, e.sure = 0, 0, 0, false
+		e.forget(0)
 	case e.left <= elapsed:
-		e.capacity, e.former, e.left, e.sure = 0, e.capacity, 0, false
+		e.forget(e.capacity)
 	default:
 		e.left -= elapsed
 	}

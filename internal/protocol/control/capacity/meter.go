@@ -34,6 +34,7 @@ type Report struct {
 	Link     Link
 	Stalled  float64 // the most milliseconds for which its own loop may have delayed a packet, of late
 	Cores    float64 // the percentage of its machine's processor time that has lately been taken, by anybody
+	Queueing bool    // by the reports of the nodes that it sends to, its site's uplink has a queue
 }
 
 // Planned is the bytes a second that the groups which a node leads would send a site, if its link had no limit.
@@ -72,6 +73,7 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Struct(c, 6, (*codedPipe)(&r.Link.Out))
 	codeWhole(c, 7, &r.Stalled)
 	codeWhole(c, 8, &r.Cores)
+	codec.Bool(c, 9, &r.Queueing)
 }
 
 // Code implements codec.Value.
@@ -227,8 +229,12 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 	r := Report{Stalled: float64(max(m.stalls[0], m.stalls[1])) / float64(time.Millisecond), Cores: m.cores}
 	m.stalls = [2]time.Duration{0, m.stalls[0]}
 	m.least = make(map[plan.Site]time.Duration)
+	usual := m.usualQueues(siteOf)
 	m.order = slices.DeleteFunc(m.order, func(p *peer) bool {
 		site, active := siteOf(p.id), false
+		// What delays all of one node's packets, and not its neighbours', is in its machine.
+		common, _ := p.commonQueue()
+		own := max(common-usual[site], 0)
 		for i := range p.lanes {
 			l := &p.lanes[i]
 			waiting := min(queued(l.Path), l.accepted)
@@ -239,7 +245,7 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 				r.Out.add(l.Background, out)
 			}
 			if l.timed && !l.Background { // background bytes wait for their turn on purpose
-				r.arrive(site, in, float64(l.least)/float64(time.Millisecond))
+				r.arrive(site, in, float64(l.least-own)/float64(time.Millisecond))
 				if other, seen := m.least[site]; !seen || l.least < other {
 					m.least[site] = l.least
 				}
@@ -253,6 +259,42 @@ func (m *Meter) Read(now clock.Instant, home plan.Site, siteOf func(plan.NodeID)
 		return false
 	})
 	return r
+}
+
+// commonQueue returns the queue that every packet from a peer has met in the foreground since the last report, if any has come.
+func (p *peer) commonQueue() (queue time.Duration, timed bool) {
+	for i := range p.lanes {
+		if l := &p.lanes[i]; l.timed && !l.Background && (!timed || l.least < queue) {
+			queue, timed = l.least, true
+		}
+	}
+	return queue, timed
+}
+
+// usualQueues returns the median commonQueue of each site's nodes. The least would not do: a node that is first heard
+// from behind a standing queue seems to meet none.
+func (m *Meter) usualQueues(siteOf func(plan.NodeID) plan.Site) map[plan.Site]time.Duration {
+	queues := make(map[plan.Site][]time.Duration)
+	for _, p := range m.order {
+		if queue, timed := p.commonQueue(); timed {
+			site := siteOf(p.id)
+			queues[site] = append(queues[site], queue)
+		}
+	}
+	usual := make(map[plan.Site]time.Duration, len(queues))
+	for site, all := range queues {
+		slices.Sort(all)
+		usual[site] = all[len(all)/2]
+	}
+	return usual
+}
+
+// queueFrom returns the milliseconds for which a site's bytes have queued on their way to the node.
+func (r *Report) queueFrom(site plan.Site) float64 {
+	if i := slices.IndexFunc(r.Arrivals, func(a Arrival) bool { return a.From == site }); i >= 0 {
+		return r.Arrivals[i].Queue
+	}
+	return 0
 }
 
 // Jammed returns the sites from which every packet was very late, as of the last Read. If that is half of them, the

@@ -83,6 +83,21 @@ func (m *Monitor) Hear(from plan.NodeID, report *advice.LoadReport) {
 	m.links.Hear(now, from, site, report.Reading.Busy, report.Traffic)
 }
 
+// HearLink takes in what a node of this site has measured of their link.
+func (m *Monitor) HearLink(from plan.NodeID, report *advice.LinkReport) {
+	m.links.Hear(m.Clock.Now(), from, m.Membership.SiteOf(from), report.Busy, report.Traffic)
+}
+
+// LinkAudience returns the other nodes of this site that must hear what this one knows of their link: all of them if it
+// speaks for the site, and otherwise those that do.
+func (m *Monitor) LinkAudience() plan.Nodes {
+	speakers := m.links.Speakers(m.Membership.SiteOf(m.Self))
+	if !speakers.Has(m.Self) {
+		return speakers
+	}
+	return m.nodesUp().Without(m.Self)
+}
+
 // Report starts this node's next load report, given the traffic that it has measured since the last.
 // Call it at a steady pace.
 func (m *Monitor) Report(linked plan.Nodes, traffic capacity.Report) *advice.LoadReport {
@@ -94,7 +109,7 @@ func (m *Monitor) Report(linked plan.Nodes, traffic capacity.Report) *advice.Loa
 	report := &advice.LoadReport{Reading: m.meter.Read(), Traffic: traffic}
 	m.Hear(m.Self, report) // the estimate of the site's link needs this node's traffic too
 	site := m.Membership.SiteOf(m.Self)
-	report.Traffic.Link = m.links.Update(m.Clock.Now(), m.Places.Sites, m.Self, site, m.nodesUp())
+	report.Traffic.Link, report.Traffic.Queueing = m.links.Update(m.Clock.Now(), m.Places.Sites, m.Self, site, len(m.nodesUp()))
 	m.Hear(m.Self, report)
 	return report
 }
@@ -115,17 +130,17 @@ func (m *Monitor) NoteJammed(sites []plan.Site) {
 	}
 }
 
-// nodesUp returns how many nodes of this site are not known to be down.
-func (m *Monitor) nodesUp() (up int) {
+// nodesUp returns the nodes of this site that are not known to be down.
+func (m *Monitor) nodesUp() (up plan.Nodes) {
 	if m.Home < 0 {
-		return 0
+		return nil
 	}
 	for _, node := range m.Places.Row(m.Home) {
 		if !m.Troubled(node) || m.Alive(node) {
-			up++
+			up = append(up, node)
 		}
 	}
-	return up
+	return plan.NewNodes(up...)
 }
 
 // UpdateWorld brings what has been heard of links and queues into the World.

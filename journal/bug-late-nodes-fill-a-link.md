@@ -1,0 +1,52 @@
+# Late nodes passed for a full link, and a large site could not measure a real one
+
+**Fixed in the simulation.** It was not run again on many machines.
+
+**Who found it.** A model in [the run of 2 TB](two-terabytes.md#links-that-are-not-full). With no cap, 380 nodes logged 4,470 limits, which caused two thirds of the closure's switches.
+Two marked tests had shown the same at a smaller size: [a limit that waits for a core left behind](bug-stuck-switch.md), and [one that eight nodes missed](bug-fleet-load.md#the-false-limits).
+
+## The causes
+
+These come from reading, and from a script with 20 nodes in each of three sites. The run's own reports were not kept.
+
+| cause | fix |
+| --- | --- |
+| Every node judged its site's link, from the few nodes that it exchanges heartbeats with: about 7 of 76. It scaled their bytes up to the whole site, and the rule for large sites applied only if it heard seven. | Three nodes speak for a site, and hear all of it (`advice.LinkReport`). They are the first three that are heard, so the dead need no replacing. |
+| One node's word was the site's, so 76 nodes had 76 chances to be wrong. Each also kept a limit for 3 s longer than the node before it. | The other nodes only repeat what the speakers say. |
+| The rule for large sites counted receivers. One late sender is late at all of its receivers. | What delays all of one node's lanes, beyond the median of its neighbours, is not counted. Nor is what delays a receiver's packets from its own site. |
+| A delay was a limit at whatever rate it came, down to three quarters of a peak that faded in a minute. | A queue is a limit at once only if the link delivers more than it has kept up without one, in about ten minutes. Otherwise it must stand for 3.2 s, and is withdrawn when as much arrives on time. |
+| A queue that under a third of a large site saw was ignored, though one busy group looks just so. | It counts if it stands for 3.2 s, the link has never delivered more, and those nodes carry under 5 MB/s each. |
+
+The speakers hear few of the receivers in other sites. So each node says whether its own peers see a queue on the site's uplink, and the speakers weigh that by its bytes.
+
+## Measured
+
+One seed each, in the simulation.
+
+| 20 nodes a site | before | after |
+| --- | --- | --- |
+| no cap, and about five nodes at a time 100 to 300 ms late: nodes that logged a limit in 20 s | 40 of 60 | none |
+| a downlink of 1 MB/s that one group fills: the estimate, in MB/s | none | within 15% at every node |
+| the same, by ten groups | 1.16 | within 15% |
+| an uplink of 1 MB/s that one group fills | 1.8 | within 15% |
+| the same, by ten groups | within 15% | within 15% |
+
+**Tests.** `sim.TestLateNodesOfALargeSiteAreNotTakenForAFullLink` and `TestALargeSiteMeasuresItsLink` are those scripts. `TestALinkIsNotHeldToBeFullAfterPacketsHaveWaitedLongerForCores` and
+`TestALinkThatOneGroupFillsIsLearnedByEightNodes` have lost their marks. `capacity/large_site_test.go` and `capacity/testdata/estimate` have the rules.
+
+## What it costs
+
+- A speaker sends and receives one more packet for each node of its site every 0.4 s: 190 a second each way with 76 nodes. The others have three. None leaves the site.
+- The others' word is up to 0.4 s later than the speakers', and a queue on the uplink of a site of over three nodes is seen as much later.
+- A link that shrinks, or that was within 7% of full, is learned after 3.2 s where it took 0.8.
+- Until the cluster has version 16 the speakers hear only their usual peers, and scale those up as before.
+
+## What failed
+
+- **The mean rate over 2 s as the proof of what a link delivers.** It lags, so a load that had begun 3 s earlier seemed to have risen into the queue. The proof is now the least of five readings.
+- **A sender's backlog as the only evidence,** as in BBR, lost on paper. A deep buffer hides it, and a node that is short of cores has one too.
+
+## What is left
+
+- A limit of over 40 Mbit/s a node is missed while the cores are full, or if under a third of a site of seven or more fill it. A machine or a connection could be the limit there.
+- A whole site of one node that stays late for over 3.2 s, at a steady rate, is taken for a full link until it is on time again.
