@@ -34,6 +34,12 @@ One seed each, in the simulation.
 **Tests.** `sim.TestLateNodesOfALargeSiteAreNotTakenForAFullLink` and `TestALargeSiteMeasuresItsLink` are those scripts. `TestALinkIsNotHeldToBeFullAfterPacketsHaveWaitedLongerForCores` and
 `TestALinkThatOneGroupFillsIsLearnedByEightNodes` have lost their marks. `capacity/large_site_test.go` and `capacity/testdata/estimate` have the rules.
 
+## A real limit was forgotten
+
+In `island-sale` a link had delivered 96 to 103% of its true rate for 20 s. Three senders shared it, so the estimate was not sure, and it was forgotten 10 s later. The next surge then drew a leader behind it.
+An estimate is now sure too once eight full readings have been within 5% of it, while the busiest node's part of them varied by 30%. A limit of one machine or connection does not behave so.
+That seed failed 8 requests with a mean of 720 ms, and now none with 59. The test is `capacity.TestALimitThatHoldsHoweverTheTrafficIsDividedIsRemembered`.
+
 ## What it costs
 
 - A speaker sends and receives one more packet for each node of its site every 0.4 s: 190 a second each way with 76 nodes. The others have three. None leaves the site.

@@ -142,10 +142,27 @@ func (v *view) describeBytes(b *strings.Builder, elapsed float64) {
 			}
 			if len(percents) > 0 {
 				fmt.Fprintf(b, "\n%8s%-22s %s", "", "% "+[]string{"into ", "out of "}[i]+name, listCounts(percents))
+				v.describeEstimate(b, site, i == 0, p.rate)
 			}
 		}
 	}
 	clear(v.offered)
+}
+
+// describeEstimate says what the first node of a site has learned of one direction of its link, whose true rate is given.
+func (v *view) describeEstimate(b *strings.Builder, site int, in bool, rate float64) {
+	first := v.machines[slices.IndexFunc(v.machines, func(m *machine) bool { return m.site == site })]
+	if first.process == nil {
+		return
+	}
+	link := first.process.status().Link
+	pipe := link.Out
+	if in {
+		pipe = link.In
+	}
+	if pipe.Known() {
+		fmt.Fprintf(b, "; learned %.0f, presumed %v, pressure %d", 100*pipe.Capacity/rate, pipe.Presumed, pipe.Pressure)
+	}
 }
 
 // describePlans counts the groups by protocol, and lists the plans that have changed.

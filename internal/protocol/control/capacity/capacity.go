@@ -140,6 +140,9 @@ func (l *Learner) sum(site plan.Site, nodes int, witness func(*heard) (r Rate, q
 	case busiest > atEase || sum.Busiest > connectionShare*total || nodes > 1 && largest > nodeShare*total:
 		seen = someQueue
 	}
+	if nodes > 1 {
+		sum.Busiest = largest // a limit may be a machine's, as well as a connection's
+	}
 	return Rate{}.plus(max(float64(nodes)/max(heard, 1), 1), sum), seen // some reports may be late
 }
 

@@ -376,3 +376,21 @@ func TestTheLatenessOfOneSenderIsNoQueueOnItsSitesLink(t *testing.T) {
 		t.Errorf("the queue is %v ms if one node is late, and %v if all are", one, all)
 	}
 }
+
+func TestALimitThatHoldsHoweverTheTrafficIsDividedIsRemembered(t *testing.T) {
+	intoCFromAAndB := func(a, b float64) func(from, to int) flow {
+		return func(from, to int) flow {
+			if from < 2 && to == 2 {
+				return flow{rate: []float64{a, b}[from], queue: 200}
+			}
+			return flow{rate: map[bool]float64{true: 30, false: 0.01}[from < 2]}
+		}
+	}
+	for fromA, want := range map[float64]map[string]float64{10: nil, 16: {"c in": 20}} {
+		var c cluster
+		c.run(3*time.Second, intoCFromAAndB(10, 10))
+		c.run(3*time.Second, intoCFromAAndB(fromA, 20-fromA))
+		c.run(30*time.Second, intoC(flow{rate: 1}))
+		c.expect(t, want)
+	}
+}

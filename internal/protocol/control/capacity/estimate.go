@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,9 @@ const (
 	// One that is sure is remembered for this many seconds more for each that it was seen, up to a limit. So a
 	// link that has been full for long is spared from the start next time.
 	remembered, longestMemory = 60, 30 * time.Minute
+	// A link delivers the same however its traffic is divided, and a connection or a machine does not. So an estimate is
+	// sure too once so many readings have been this close to it, and the busiest part has differed by this factor among them.
+	exactReadings, exact, redivided = 8, 0.05, 1.3
 	// A node that takes over from the one that spoke for its site remembers for at least this long.
 	takeOver = 3 * time.Second
 
@@ -65,9 +69,23 @@ type estimate struct {
 	stood    time.Duration // for how long there has been a queue
 	doubtful bool          // the capacity is no more than proven
 
+	matches matches
+
 	flows    float64       // the background's rate over that of its largest flow, at its highest of late
 	heldBack time.Duration // for how long background traffic has been, since the last probe
 	probing  time.Duration // what is left of the probe that is under way
+}
+
+// matches sums up the readings at which a link has been full, and has delivered just its capacity.
+type matches struct {
+	count       int
+	least, most float64 // that its busiest part carried
+}
+
+// add takes in another, and reports whether the limit is the link's and no part's.
+func (m *matches) add(busiest float64) bool {
+	m.count, m.least, m.most = m.count+1, min(cmp.Or(m.least, busiest), busiest), max(m.most, busiest)
+	return m.count >= exactReadings && m.most > redivided*m.least
 }
 
 // weight returns what some time counts for in a moving average.
@@ -109,7 +127,11 @@ func (e *estimate) update(elapsed time.Duration, r Rate, seen sign, opposite flo
 		limit, unpaced = opposite, true
 	}
 	probed := plausible && unpaced && r.Background > level*total && total > (1-level)*limit && total < disproved*limit
-	e.learn(elapsed, total, queued || probed, seen == sharedQueue)
+	shared := seen == sharedQueue
+	if (queued || probed) && !e.doubtful && math.Abs(total-e.capacity) < exact*e.capacity {
+		shared = e.matches.add(r.Busiest) || shared
+	}
+	e.learn(elapsed, total, queued || probed, shared)
 	if e.capacity == 0 {
 		e.pressure, e.heldBack, e.probing = 0, 0, 0
 		return Pipe{}
@@ -149,7 +171,7 @@ func (e *estimate) believes(elapsed time.Duration, foreground, total float64, se
 
 // forget drops the capacity, and keeps a former one.
 func (e *estimate) forget(former float64) {
-	e.capacity, e.former, e.left, e.sure, e.doubtful = 0, former, 0, false, false
+	e.capacity, e.former, e.left, e.sure, e.doubtful, e.matches = 0, former, 0, false, false, matches{}
 }
 
 // presume returns p, or if that has no limit, one with the capacity of the other direction. Most links are as wide one
