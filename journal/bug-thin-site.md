@@ -29,6 +29,24 @@ the whole link at the best moment the oldest read would wait about 9 s of its 10
 **What is left of the import** seems to be this, from the events of two runs. A group splits as the load ends, before the site has the split. The new group's replica cannot be made until the old one has caught up. That one is in the
 background, since nobody reads its keys, and only a snapshot in the foreground hurries it (`clearWay` in `host/install.go`). Hurrying it whenever the new group's reads are being sent elsewhere has not been tried.
 
+## A copy that pays for itself
+
+A model playing `island-sale` on new seeds found another way in. A surge in one table left the thin site a second behind in another, which it reads at twice its link's rate. Anything over 125 ms went to the background, which gets 2% of a full link.
+It left that only once the plans asked for over 85% of the link. But they count the reads that arrive, and the full link held those back, so that took seconds.
+
+A replica now stays in the foreground, or returns there, if its site would fetch more bytes in 5 s than it is owed (`paysBack` in `control/links.go`). The script is in `control/testdata/links`.
+These are the first 50 s at a tenth of the rate, with two nodes a site, on seeds 102 to 107:
+
+| | failed | means, ms |
+| --- | --- | --- |
+| at the start of this work | 0, 0, 0, 725, 0, 0 | 32, 112, 85, 680, 66, 92 |
+| with [the new measuring](bug-late-nodes-fill-a-link.md) | 0, 0, 0, 3,952, 1, 0 | 59, 152, 82, 1,284, 184, 38 |
+| and this rule | none | 56, 152, 67, 101, 68, 37 |
+
+**A fixed share for the background lost on paper.** A quarter of the link, less the group's own writes, would have taken 8 s over that backlog, and been shared with groups that could never catch up. Where remote reads fit the link only just, it would fail them.
+
+## The overwrites
+
 **Tried for the overwrites, and not kept:** holding the site's reads at its own node while its replica caught up, so that the snapshot had the whole link. In the simulation it failed 0 to 111 requests
 on 24 seeds, against 498 to 677. But the reads still waited 9 to 10 s, 6 of 12 seeds on a link with one deep queue got worse, and real processes showed no gain: 53 to 1,316 failed against 65 to 3,920, and
 535 against 106 with the table in one group. Only a quarter of the group's rows had been overwritten, so a snapshot of just the keys that have changed would take a quarter as long. That has not been tried.
