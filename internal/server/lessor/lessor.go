@@ -60,6 +60,7 @@ type Lessor struct {
 	waiting atomic.Int64 // the renewals that have had no answer
 	steps   Batcher[route, step]
 	groups  leaseGroups
+	alone   sync.Map // see placesAlone
 
 	questions Batcher[plan.NodeID, question]
 

@@ -2,6 +2,7 @@ package lessor
 
 // A renewal is a few small transactions of one lease. At a reader the commonest, the get of its timer, is answered from the
 // cache. The others share transactions with the renewals of other leases, so that each does not cost a round of messages.
+// None waits in the node's queues. So few may run alone at once, or a node that is slow would be given more to do.
 
 import (
 	"context"
@@ -22,6 +23,8 @@ const (
 	// A read that has shared a transaction for aloneAfter is tried alone, since another lease's row may be locked.
 	// It waits on while its whole group is slow, which more transactions would not help.
 	aloneAfter = 600 * time.Millisecond
+	// A group has maxAlone places for steps that run alone. One that meets a lock leaves its place after keepsPlace.
+	maxAlone, keepsPlace = maxBatch, aloneAfter / 2
 )
 
 // A route is what the steps of a shared transaction have in common. So it takes no locks, unless its group has just split.
@@ -29,6 +32,7 @@ type route struct {
 	group  string // its first key
 	writes bool
 	newest bool // as in kv.Txn
+	ended  bool // it reads the headers of leases that have no timers, and which their ends may have locked
 }
 
 type step struct {
@@ -56,25 +60,54 @@ func (s sharingStore) Do(t *kv.Txn) (kv.Result, error) {
 		return result, nil
 	}
 	used := t.Footprint()
-	ofIndex := len(used.All) > 0 && ttl.Index.Covers(used.All.Bounds()) && len(t.Historic()) == 0
-	if !ofIndex && !used.All.OnlyLeaseTimers() {
+	if len(used.All) == 0 {
 		return s.Store.Do(t)
 	}
-	row, writes, mine := used.All[0].Start, len(used.Writes) > 0, step{t, make(chan stepResult, 1)}
-	s.lessor.steps.Add(route{s.lessor.groups.of(s.lessor.node, row), writes, t.Newest}, mine)
+	row, present := used.All[0].Start, len(t.Historic()) == 0
+	way := route{group: s.lessor.groups.of(s.lessor.node, row), writes: len(used.Writes) > 0, newest: t.Newest}
+	ofTimers, ofIndex := used.All.OnlyLeaseTimers(), present && ttl.Index.Covers(used.All.Bounds())
+	way.ended = present && !ofTimers && !way.writes && keys.Prefix(keys.LeaseTable).Covers(used.All.Bounds())
+	mine, alone := step{t, make(chan stepResult, 1)}, s.lessor.placesAlone(way.group)
+	var turn chan<- struct{} // alone, once it has reason to run so
+	if ofTimers || ofIndex || way.ended {
+		s.lessor.steps.Add(way, mine)
+	} else {
+		turn = alone
+	}
 	for began := monotonic.Now(); ; {
 		select {
+		case turn <- struct{}{}:
+			leave := sync.OnceFunc(func() { <-alone })
+			defer time.AfterFunc(keepsPlace, leave).Stop()
+			defer leave()
+			return s.Store.Do(t)
 		case shared := <-mine.done:
-			if ttl.IsObstacle(shared.err) {
-				return s.Store.Do(t)
+			if !ttl.IsObstacle(shared.err) {
+				return shared.result, shared.err
 			}
-			return shared.result, shared.err
-		case <-time.After(aloneAfter):
-			if !writes && !s.lessor.keeper.Stalled(row, began) {
-				return s.Store.Do(t)
+			turn = alone
+		case <-s.patience(turn == nil && !way.writes):
+			if !s.lessor.keeper.Stalled(row, began) {
+				turn = alone
 			}
 		}
 	}
+}
+
+func (sharingStore) patience(limited bool) <-chan time.Time {
+	if limited {
+		return time.After(aloneAfter)
+	}
+	return nil
+}
+
+// placesAlone returns a channel with room for each step of a group that may run alone.
+func (l *Lessor) placesAlone(group string) chan struct{} {
+	places, found := l.alone.Load(group)
+	if !found {
+		places, _ = l.alone.LoadOrStore(group, make(chan struct{}, maxAlone))
+	}
+	return places.(chan struct{})
 }
 
 // getHere answers a get of one row without the event loop, if it can.

@@ -138,3 +138,39 @@ func TestRenewalsStillShareTransactionsInASlowGroup(t *testing.T) {
 		}
 	})
 }
+
+// A crowdedNode knows the most transactions that it has had open at once.
+type crowdedNode struct {
+	*lockingNode
+	mu         sync.Mutex
+	open, most int
+}
+
+func (n *crowdedNode) Txn(ctx context.Context, t *kv.Txn) (kv.Result, error) {
+	count := func(step int) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.open += step
+		n.most = max(n.most, n.open)
+	}
+	count(1)
+	defer count(-1)
+	return n.lockingNode.Txn(ctx, t)
+}
+
+func TestAFloodOfRenewalsOfEndedLeasesOpensFewTransactions(t *testing.T) {
+	const leases = 4000
+	for delay, limit := range map[time.Duration]int{roundTrip: 2 * leases / maxBatch, 2 * aloneAfter: 5*maxAlone + 4*leases/maxBatch} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &crowdedNode{lockingNode: &lockingNode{data: kvtest.NewStore(1), delay: delay}}
+			keepRenewing(t, New(node), leases, 1, func(r Renewed, took time.Duration) {
+				if r.Err != nil || r.TTL != 0 || took > 4*delay {
+					t.Errorf("after %v: %+v", took, r)
+				}
+			})
+			if node.most > limit {
+				t.Errorf("if each takes %v, %d transactions are open at once", delay, node.most)
+			}
+		})
+	}
+}
