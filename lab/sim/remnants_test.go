@@ -134,3 +134,23 @@ func TestARemnantNeitherTakesNorLendsRoom(t *testing.T) {
 	p.setSpace(host.Space{Total: total, Free: 2 * reserve})
 	s.expect(20*time.Second, s.inPlace)
 }
+
+// Dropping its remnant leaves its disk full. Without the snapshot it would vote in a group of which it has nothing.
+func TestAFullVoterTakesTheHalfOfASplitThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.put(1, 3, bound)
+	s.sleep(time.Second)
+	heal := s.sever(3)
+	s.skipSplitAndLoseLeader(heal)
+	mend := s.drop(snapshotOffers, 3)
+	s.boot(s.byID[1], false)
+	s.put(2, 3, 10*bound)
+	s.setFree(3, nearlyFull)
+	mend()
+	s.expect(30*time.Second, s.inPlace)
+	if replicas := s.dataReplicas(3); len(replicas) != 2 {
+		t.Errorf("node 3 has %d replicas", len(replicas))
+	}
+}

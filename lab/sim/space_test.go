@@ -228,3 +228,32 @@ func TestAPutThatWasRefusedForSpaceIsNotAppliedLater(t *testing.T) {
 		t.Error("a put that was refused has been applied")
 	}
 }
+
+// Its disk is not measured again, as happens for a moment on any node.
+func TestAFullNodeTakesNoMoreOfWhatItHasMissedThanItHasRoomFor(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.scenario.logBytes = 0 // production's, from the next boot
+	for _, m := range s.machines {
+		s.crash(m)
+		s.boot(m, false)
+	}
+	s.sleep(5 * time.Second)
+	s.quorum(1, 2, 3)
+	s.crash(s.byID[3])
+	s.sleep(time.Second)
+	for i := range 12 {
+		s.write(1, i%4, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	s.drop(snapshotOffers, 3)
+	s.boot(s.byID[3], false)
+	s.setFree(3, nearlyFull)
+	if s.sleep(5 * time.Second); s.caughtUp(3)() == nil {
+		t.Fatal("node 3 has taken 12 MiB, with 4 to spare")
+	}
+	for i := 0; i < 50 && s.caughtUp(3)() != nil; i++ {
+		s.setFree(3, roomy)
+	}
+	s.expect(bound, s.caughtUp(3))
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
-	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -190,11 +189,7 @@ func (c *consensus) hasRoomFor(m *wire.Raft) bool {
 			return false
 		}
 		entry, err := decode(e)
-		if _, loads := entry.Command.(*group.Load); loads {
-			return true
-		}
-		txn := group.TxnOf(entry.Command)
-		return err == nil && txn != nil && txn.Has(kv.OpPut)
+		return err == nil && addsData(entry.Command)
 	})
 }
 

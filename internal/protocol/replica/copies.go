@@ -3,6 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/admission"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -16,6 +17,9 @@ import (
 
 // PendingCopies returns the most bytes of stored values that the tail and the locks may yet copy.
 func (r *Replica) PendingCopies() int { return r.tail.copies + r.state.LockedCopies() }
+
+// Arrears returns the room that the tail will take for writes which no leader has weighed against this disk.
+func (r *Replica) Arrears() int { return r.tail.arrears }
 
 // Copies returns the most bytes of stored values that the entries may copy.
 func (t *Tail) Copies() int { return t.copies }
@@ -112,7 +116,16 @@ func (l *Leadership) addsToMajority() bool {
 	return true
 }
 
-// affordable returns an append without the entries from the first whose copies this node has no room for, or nil if
+// mostArrears is more than a node can be sent between two measurements of its disk, with all that it has yet to apply.
+const mostArrears = 512 << 20
+
+func addsData(command group.Command) bool {
+	_, loads := command.(*group.Load)
+	txn := group.TxnOf(command)
+	return loads || txn != nil && txn.Has(kv.OpPut)
+}
+
+// affordable returns an append without the entries from the first whose copies or arrears this node has no room for, or nil if
 // that leaves nothing new. One append can hold gigabytes of copies, for a replica that has been away. As in hasRoomFor,
 // committed entries may take half of the reserve. The others may take most of it, since the group may need this replica,
 // and small copies are then never refused: the group's deletes would wait behind them.
@@ -128,9 +141,13 @@ func (c *consensus) affordable(m *wire.Raft) *wire.Raft {
 			continue
 		}
 		if e.GetType() == raftpb.EntryNormal {
-			copies, keep, exempt := c.tail.preview(e).Copies, space.Reserve()/8, admission.SmallCopy
+			entry := c.tail.preview(e)
+			copies, keep, exempt := entry.Copies, space.Reserve()/8, admission.SmallCopy
 			if position.Index <= m.Commit {
-				keep, exempt = space.Reserve()/2, 0
+				if space.Free < space.Reserve()+mostArrears && addsData(entry.Command) {
+					entry.arrears = 2 * entry.Size // in the log, and again in the store
+				}
+				copies, keep, exempt = copies+entry.arrears, space.Reserve()/2, 0
 			}
 			if space.Free -= int64(copies); copies > exempt && space.Free < keep {
 				if !news {

@@ -27,6 +27,7 @@ type Entry struct {
 	// Fetched is set once a job of its own has had its keys cached.
 	Fetched bool
 
+	arrears int    // the room that it takes, if a tight disk has been sent it after it was committed
 	offset  int    // the bytes that the tail had taken in before it
 	earlier *Entry // the one before it for the same request, which may have left the tail
 }

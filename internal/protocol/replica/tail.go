@@ -26,6 +26,7 @@ type Tail struct {
 	plans    []stability.Change // those of them that are plans
 	bytes    int
 	copies   int    // the sum of the entries' Copies
+	arrears  int    // and of their arrears
 	direct   uint64 // no entry after this index is direct
 
 	partial tailIndex // of entries[:indexed]; read it only through index
@@ -216,7 +217,7 @@ func (t *Tail) push(e *Entry) {
 		e.offset = t.entries[n-1].offset + t.entries[n-1].Size
 	}
 	t.entries = append(t.entries, e)
-	t.bytes, t.copies = t.bytes+e.Size, t.copies+e.Copies
+	t.bytes, t.copies, t.arrears = t.bytes+e.Size, t.copies+e.Copies, t.arrears+e.arrears
 	if e.Direct != 0 {
 		t.direct = max(t.direct, e.Index)
 	}
@@ -276,7 +277,7 @@ func (t *Tail) forget(e *Entry) {
 		t.partial.remove(e, t.applied)
 		t.indexed--
 	}
-	t.bytes, t.copies = t.bytes-e.Size, t.copies-e.Copies
+	t.bytes, t.copies, t.arrears = t.bytes-e.Size, t.copies-e.Copies, t.arrears-e.arrears
 	if i := slices.Index(t.reshapes, e); i >= 0 {
 		t.reshapes = slices.Delete(t.reshapes, i, i+1)
 		t.plans = slices.DeleteFunc(t.plans, func(c stability.Change) bool { return c.Index == e.Index })

@@ -19,15 +19,20 @@ const (
 // copies is one replica's count, in bytes.
 type copies struct {
 	pending int // as the disk was last told
+	arrears int // likewise
 	unsaved int // made since the state was saved
 	flushed int // made in this flush
 }
 
-// countCopies tells the disk of any change in what the replica has yet to copy, and returns the change.
+// countCopies tells the disk of any change in what the replica has yet to copy, and in its arrears. It returns the former.
 func (rep *localReplica) countCopies() (change int) {
-	change = -rep.copies.pending
+	change, arrears := -rep.copies.pending, -rep.copies.arrears
 	if !rep.gone {
-		change += rep.replica.PendingCopies()
+		change, arrears = change+rep.replica.PendingCopies(), arrears+rep.replica.Arrears()
+	}
+	if arrears != 0 {
+		rep.copies.arrears += arrears
+		rep.shard.host.AddCopies(arrears)
 	}
 	if change != 0 {
 		rep.copies.pending += change
