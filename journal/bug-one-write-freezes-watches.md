@@ -18,6 +18,9 @@ At first a party whose queue had emptied came back last. Its scan was then alway
 | 10,000 watches and a transaction of 1,920 puts: any other call | over 30 s | 0.67 s | 0.08 s |
 | a resumed watch | | 5.7 s | 0.9 s |
 
-**Tests.** `TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent` and `TestAWatchThatResumesWaitsForFewOfAnotherPartysScans`.
+The same model found two more of the kind. One deletion of 100,000 keys under those watches kept others' resumed watches silent for 27 to over 45 s; with turns it is 0.7 s.
+And 1,000 watches of one range, which filtered that deletion out, each copied it under the hub's lock, 256 at a time. Every watch of the node waited 3 to 5 s. A stream now lets go after 16,384 events, and the wait is 0.03 s.
+
+**Tests.** `TestAStreamLetsGoOfTheHubBetweenWatchesThatFilterOutALargeRevision`, `TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent` and `TestAWatchThatResumesWaitsForFewOfAnotherPartysScans`.
 
 **Cost.** Events beyond the allowance are read from the store, and so come later. An order to open a leg is up to 6 bytes longer. Watches of one range share a feed, which takes the turns of whoever opened it.

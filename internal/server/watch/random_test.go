@@ -195,3 +195,27 @@ func TestRandomStreamsGetEachEventOnceAndNoNoticePassesOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamLetsGoOfTheHubBetweenWatchesThatFilterOutALargeRevision(t *testing.T) {
+	const watches, deleted = 10, 20_000
+	g := &game{t: t, store: store{present: 1, feeds: make(map[*feed.Feed]*storeFeed)}, wanted: make(map[*feed.Feed]kv.Revision)}
+	g.hub = NewHub(1<<30, func(_ context.Context, use func(Feeds)) error { use(g); return nil })
+	s, admit := g.hub.NewStream(), func(int) bool { return true }
+	for range watches {
+		if _, err := s.Create(Request{Span: keys.Span{Start: "a", End: "b"}, NoDeletes: true}, Start{g.present, true}); err != nil {
+			t.Fatal(err)
+		}
+		s.Next(admit)
+	}
+	g.present++
+	for i := range deleted {
+		g.events = append(g.events, kv.Event{Record: kv.Record{Key: fmt.Sprintf("a%05d", i), Modified: g.present}})
+	}
+	g.turn(func(kv.Revision) kv.Revision { return g.present }, true)
+	for left := watches; left > 0; left-- {
+		if len(s.ready) != left {
+			t.Fatalf("%d watches have yet to be served, and not %d", len(s.ready), left)
+		}
+		s.Next(admit)
+	}
+}

@@ -65,6 +65,7 @@ type Stream struct {
 	nextID  int64
 	bytes   int      // that its watches count for
 	ready   []*watch // those that may have a response, in turn
+	passed  int      // the events that this call of Next has looked at
 
 	// A request for progress is answered once no watch lags behind target. One that came meanwhile is for nextTarget.
 	target, nextTarget kv.Revision
@@ -224,13 +225,14 @@ func (s *Stream) Notify() {
 // Next returns a response, if one is due. Watches take turns. Before it takes any events it asks admit whether there is
 // room for so many bytes, which must not block. If there is not, it leaves them where they are.
 func (s *Stream) Next(admit func(bytes int) bool) (response Response, found bool) {
-	const mostVisited = 256 // before the other streams get the lock
+	const mostVisited, mostPassed = 256, 1 << 14 // watches and events, before the other streams get the lock
 	s.hub.mu.Lock()
 	defer s.hub.mu.Unlock()
 	if s.target != 0 && s.lagging == 0 {
 		response, found = s.answerProgress()
 	}
-	for visited, refused := 0, false; !found && !refused && len(s.ready) > 0 && visited < mostVisited; visited++ {
+	s.passed = 0
+	for visited, refused := 0, false; !found && !refused && len(s.ready) > 0 && visited < mostVisited && s.passed < mostPassed; visited++ {
 		w := s.ready[0]
 		if s.ready[0], s.ready, w.ready = nil, s.ready[1:], false; w.stream != nil {
 			response, found = s.serve(w, func(bytes int) bool {
@@ -314,7 +316,7 @@ func (s *Stream) serve(w *watch, admit func(bytes int) bool) (Response, bool) {
 		return r, true
 	}
 	taken := wholeRevisions(unread)
-	r.Events = w.filter(taken)
+	r.Events, s.passed = w.filter(taken), s.passed+len(taken)
 	if r.Bytes = kv.EventsSize(r.Events); r.Bytes > 0 && !admit(r.Bytes) {
 		w.markReady()
 		return r, false
@@ -377,13 +379,16 @@ func wholeRevisions(events []kv.Event) []kv.Event {
 	return events[:end]
 }
 
-func (r *Request) filter(events []kv.Event) []kv.Event {
+func (r *Request) filter(events []kv.Event) (kept []kv.Event) {
 	if !r.NoPuts && !r.NoDeletes {
 		return events
 	}
-	return slices.DeleteFunc(slices.Clone(events), func(e kv.Event) bool {
-		return e.Deleted() && r.NoDeletes || !e.Deleted() && r.NoPuts
-	})
+	for i := range events {
+		if deleted := events[i].Deleted(); deleted && !r.NoDeletes || !deleted && !r.NoPuts {
+			kept = append(kept, events[i])
+		}
+	}
+	return kept
 }
 
 func (s *Stream) setLagging(w *watch, lagging bool) {
