@@ -1,6 +1,6 @@
 # Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised
 
-**Open.** A model that checked the promises found it. A fix starved the site behind the link, and was undone.
+**Fixed** by giving a request [one patience](patience.md). A model that checked the promises found it. A first fix starved the site behind the link, and was undone.
 
 **How it showed.** On real processes, at twice the link's rate, the slowest answer took 4.9 s, and 6.1 s around a `pin`. Writes from behind the link take up to 7.8 s, and a few time out.
 
@@ -26,7 +26,8 @@ Here site c has 8 Mbit/s, the leader is in site a, and puts of 30 KB come at 2 M
 
 Site c's share varies from run to run. Side by side on those cores, it was 39% before and 38% now.
 That commit's changes for [a pin behind a deep buffer](bug-pin-behind-deep-buffer.md) stay.
-The next thing to try is windows that refuse after 2 s, with a leader that serves its line in order of the whole wait.
 
-**Tests.** `sim.TestWritesThatExceedALinkWaitOnlyThreeSeconds` and `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves` are marked as expected to fail.
-In `TestASiteBehindAFullLinkGetsItsShareOfWrites`, 46% of the site's writes are served. With the attempt 1% were.
+**The fix** is that attempt with two more rules: a leader serves its line in order of the whole wait, and a write crosses a thin link only while it has time for that line.
+
+**Tests.** `sim.TestWritesThatExceedALinkWaitOnlyThreeSeconds` and `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves` have lost their marks. `TestAnExcessWriteThatWasSentTwiceIsRefusedInTime` has the writes that timed out.
+In `TestASiteBehindAFullLinkGetsItsShareOfWrites`, 49% of the site's writes are served, where 46% were, and 1% with the first attempt. `TestWritesThatHaveWaitedForAnUplinkGetTheirTurnAtTheLeader` fills its uplink too.

@@ -8,6 +8,8 @@
 // ([Demand]), and waits in a [FairQueue] until that fits in the node's window, which follows the rate at which requests
 // finish (window.go). So the excess of an overload waits, and is refused, where it has cost next to nothing.
 //
+// Wherever it waits, it draws on one allowance of time, which travels with it (patience.go).
+//
 // Batch work first waits in a [BatchQueue], whose pace keeps the queues of the nodes that it needs short (pace.go).
 //
 // At a replica's node, new work waits in a [Queue] behind heartbeats, entries, switches and resolves. The other rules

@@ -27,6 +27,7 @@ type Demand struct {
 	Groups, Spans, Bytes int
 	// Stranded says that one of its groups may have lost its majority, so that its slowness is no sign of overload.
 	Stranded bool
+	Waited   time.Duration // before it came to this queue; see patience.go
 }
 
 // Cost returns the request's work, in units of one small request to one group.
@@ -71,6 +72,7 @@ type Seat[T any] struct {
 	request T
 	line    *line[T]
 	since   clock.Instant // it has waited, or run
+	before  time.Duration // its Demand's Waited
 	allowed time.Duration // for its answer, from when it began to wait; zero if that is not known
 	cost    int
 	charge  int // what it takes of the window; zero while it waits, and once it has expired
@@ -115,7 +117,7 @@ func NewBacklog[T any](c *Controller) *FairQueue[T] {
 func (q *FairQueue[T]) Enter(seat *Seat[T], request T, d Demand) bool {
 	invariant.Check(seat.holders == 0, "a seat is entered only while nobody holds it")
 	l := q.lineOf(d)
-	*seat = Seat[T]{request: request, line: l, since: q.node.clock.Now(), cost: d.Cost()}
+	*seat = Seat[T]{request: request, line: l, since: q.node.clock.Now(), before: d.Waited, cost: d.Cost()}
 	if len(q.waiting) == 0 && q.fits(seat) || q.light(l, q.chargeFor(seat)) {
 		q.start(seat)
 		return true
@@ -286,7 +288,7 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 		}
 	}
 	for _, l := range slices.Clone(q.waiting) {
-		for len(l.seats) > 0 && now.Sub(l.seats[0].since) > q.patience(l) {
+		for len(l.seats) > 0 && now.Sub(l.seats[0].since)+l.seats[0].before > q.patience(l) {
 			q.refuseLate(l)
 			refused = append(refused, q.pop(l).request)
 		}
@@ -341,12 +343,12 @@ func (q *FairQueue[T]) limit(l *line[T], allowed time.Duration) time.Duration {
 	return max(allowed-2*q.window.target(), allowed/8)
 }
 
-// patience returns how long any request may wait in a line. A burst gets half of the timeout, which leaves time to finish.
+// patience returns how long any request may wait in a line. A burst gets all that it has.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 	timeout := q.node.knobs.Timeout
 	switch {
 	case !q.stands(l, timeout):
-		return timeout / 2
+		return q.node.patience()
 	case l.excess > swampedShare && q.window.pace == nil:
 		return timeout / 64
 	}

@@ -16,13 +16,6 @@ type Gate struct {
 // NewGate returns a gate for a caller on the controller's node.
 func NewGate(c *Controller) Gate { return Gate{node: c} }
 
-// A Wait describes a request that a rule may hold back.
-type Wait struct {
-	For time.Duration // since it arrived
-	// Refusable is false once the request has been proposed or passed on, as it may then take effect.
-	Refusable bool
-}
-
 func (g *Gate) refuse(reason Reason) Verdict {
 	g.used = true
 	g.refused[reason]++
@@ -34,14 +27,6 @@ func (g *Gate) refuseIf(overloaded bool, reason Reason) Verdict {
 		return g.refuse(reason)
 	}
 	return Admit
-}
-
-// hold holds a request back, but refuses it instead once it has waited for longer than limit.
-func (g *Gate) hold(w Wait, limit time.Duration, reason Reason) Verdict {
-	if w.Refusable && w.For > limit {
-		return g.refuse(reason)
-	}
-	return Hold
 }
 
 // MayRetry reports whether a request of so many bytes may be sent again for no better reason than that it is late,

@@ -13,17 +13,16 @@ const (
 	MaxLoopQueue = 8192
 )
 
-// Window decides on the request that has waited longest to be sent over a thin link, given whether the link has all
-// the requests in flight that it can carry. It is refused after half of a client's usual timeout.
-func (g *Gate) Window(full bool, waited time.Duration) Verdict {
-	const limit = 4 * time.Second
-	switch {
-	case waited > limit:
-		return g.refuse(Link)
-	case full:
-		return Hold
+// Window decides on a request that waits to be sent over a thin link, which has all the requests in flight that it can
+// carry. It never admits.
+//
+// queuesThere says that it is a write, and that its receiver has lately refused some. It then crosses only while it has the
+// time to get its turn there, or the link would carry nothing but writes that are refused.
+func (g *Gate) Window(w Wait, queuesThere bool) Verdict {
+	if queuesThere {
+		return g.hold(w, g.node.leadersPatience()*7/8, Link)
 	}
-	return Admit
+	return g.hold(w, g.node.patience(), Link)
 }
 
 // Contended decides on another attempt at a transaction whose last one lost to others, given how long it has left

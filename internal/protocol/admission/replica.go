@@ -18,13 +18,12 @@ func (g *Gate) ReplicaQueue(waiting int) Verdict {
 //
 // A request that waits here is sent only once, and delays none of the acknowledgements that share the lane. Its own
 // size counts, so as the queue drains the small requests fit first, and a flood of large ones cannot shut them out.
-// After half of its timeout it is refused, since it would only arrive too late.
 func (g *Gate) Forward(size, queued int, w Wait) Verdict {
 	const maxQueued = 2 << 20
 	if queued <= max(maxQueued-size, 0) {
 		return Admit
 	}
-	return g.hold(w, g.node.knobs.Timeout/2, Link)
+	return g.hold(w, g.node.patience(), Link)
 }
 
 // ScanQueue decides on a read that needs a worker, given how many wait in the same queue, and how many of those are its
@@ -62,8 +61,8 @@ func (g *Gate) StampBacklog(taken time.Duration) Verdict {
 // LinkBacklog decides on a new write while entries are queueing for the leader's link. It never admits.
 //
 // Once logged, a write must cross that link however late it is. Until then it costs the link nothing, can follow the
-// leadership to another site, and can be refused. The limit gives the controller time to relieve the link first.
-func (g *Gate) LinkBacklog(w Wait) Verdict { return g.hold(w, 3*time.Second, Link) }
+// leadership to another site, and can be refused. Its patience gives the controller time to relieve the link first.
+func (g *Gate) LinkBacklog(w Wait) Verdict { return g.holdAtLeader(w, Link) }
 
 // IsImport reports whether a write of so many bytes and spans is large enough to be subject to Import.
 func IsImport(bytes, spans int) bool { return bytes >= 16<<10 && spans > 1 }
@@ -76,12 +75,12 @@ func IsImport(bytes, spans int) bool { return bytes >= 16<<10 && spans > 1 }
 // A batch that is refused comes back as a new request, at the end of the queue, and could starve. So each has a few
 // seconds of every period, chosen by its first key, in which it is admitted whatever the link does.
 func (g *Gate) Import(firstKey string, w Wait) Verdict {
-	const limit, period = 3 * time.Second, 45 * time.Second
+	const turn, period = 3 * time.Second, 45 * time.Second
 	offset := time.Duration(crc32.ChecksumIEEE([]byte(firstKey))) * time.Millisecond
-	if (clock.Duration(g.node.clock.Reading())+offset)%period < limit {
+	if (clock.Duration(g.node.clock.Reading())+offset)%period < turn {
 		return Admit
 	}
-	return g.hold(w, limit, Link)
+	return g.holdAtLeader(w, Link)
 }
 
 // LockQueue decides on a new prepare that would queue for locks, given how many are ahead of it, the longest that one
@@ -94,13 +93,14 @@ func (g *Gate) LockQueue(ahead int, longest, sinceApplied time.Duration) Verdict
 
 // CostlyInFlight decides on a write whose comparisons must scan, while another is in the log and not yet applied.
 // It never admits: entries are applied in order, so every write to the group waits for the scans ahead of it.
-func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.hold(w, time.Second, Backlog) }
+func (g *Gate) CostlyInFlight(w Wait) Verdict { return g.holdAtLeader(w, Backlog) }
 
 // SmallCopy is as many bytes as take about as long to copy as any entry does to apply. Such copies are not paced.
 const SmallCopy = 4 << 10
 
 // RoomForCopies decides on a write that may copy so many bytes of stored values, given the leader's room for those.
 // The room may be taken by copies that are counted twice for a moment, or by a transaction that is about to abort.
+// So the disk is said to be full only after a second at this leader, which is all that w counts.
 func (g *Gate) RoomForCopies(bytes int, room int64, w Wait) Verdict {
 	if g.node.copiedBytes.Load()+int64(bytes) <= room {
 		return Admit
@@ -116,7 +116,7 @@ func (g *Gate) Copies(bytes, unapplied int, w Wait) Verdict {
 	if bytes <= SmallCopy || unapplied < maxUnapplied && debt <= burst {
 		return Admit
 	}
-	return g.hold(w, 3*time.Second, Backlog)
+	return g.holdAtLeader(w, Backlog)
 }
 
 // ChargeCopies charges the node's budget for a write that both of those have admitted. It takes at least a second to

@@ -99,7 +99,7 @@ func (s *script) decide(c envtest.Command) any {
 	rule := map[string]func() any{
 		"start":            func() any { return s.node.Start(d("late"), func() bool { return c.Has("exempt") }) },
 		"push":             func() any { return s.queue.Push(s.node, struct{}{}, d("late"), c.Has("part")) },
-		"window":           func() any { return g.Window(c.Has("full"), d("waited")) },
+		"window":           func() any { return g.Window(wait, c.Has("queues-there")) },
 		"contended":        func() any { return g.Contended(d("left")) },
 		"replica-queue":    func() any { return g.ReplicaQueue(n("waiting")) },
 		"forward":          func() any { return g.Forward(n("bytes"), n("queued"), wait) },

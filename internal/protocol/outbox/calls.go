@@ -21,6 +21,8 @@ const (
 	markAhead = 3 * markEvery
 	// A peer that has answered nothing for this long is not merely slow.
 	silentAfter, silentAfterThin = 500 * time.Millisecond, 3 * time.Second
+	// A peer that has refused a request is taken to have a queue for this long.
+	refusalsLast = 2 * time.Second
 	// A request has silentAfterThin to cross for each so many bytes.
 	thinCrossing = 768 << 10
 )
@@ -51,6 +53,8 @@ type path struct {
 	lateAt     [wire.Lanes]clock.Instant // when one last came back that had been in a queue
 	windows    [wire.Lanes]window
 	buffering  buffering
+
+	refusingUntil clock.Instant // the peer has lately answered Busy
 }
 
 func (o *Outbox) pathTo(id plan.NodeID) *path {
@@ -161,6 +165,9 @@ func (o *Outbox) Receive(from plan.NodeID, message wire.Message) (owner any) {
 	switch m := message.(type) {
 	case *wire.Reply:
 		if c := o.calls.find(m.ID); c != nil {
+			if m.Disposition == wire.Busy && from != o.config.Self {
+				o.pathTo(from).refusingUntil = o.now().Add(refusalsLast)
+			}
 			owner = c.owner
 			o.forget(c)
 		}

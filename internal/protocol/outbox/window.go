@@ -31,6 +31,7 @@ type window struct {
 	inFlight, bytes int
 	held            []uint64 // oldest first, with some that have been cancelled; bounded by the callers' own bounds
 	heldBytes       int
+	sweptAt         clock.Instant
 
 	// For those over smallRequest, behind a deep buffer.
 	flight  flight
@@ -94,6 +95,9 @@ func (o *Outbox) releaseHeld() {
 		for len(w.held) > 0 && o.release(w, w.held[0]) {
 			w.held = w.held[1:]
 		}
+		if o.now().Sub(w.sweptAt) >= markEvery { // those behind the first may have waited for longer elsewhere
+			w.held, w.sweptAt = slices.DeleteFunc(w.held, o.expire), o.now()
+		}
 		o.markFlight(o.queue(a.to, a.lane), &w.flight)
 		if o.now().Sub(p.markedAt[a.lane]) >= w.measureEvery() {
 			o.mark(a)
@@ -113,22 +117,38 @@ func (o *Outbox) release(w *window, id uint64) bool {
 	full := w.inFlight >= w.limit || min(w.bytes, o.Queued(c.to, c.lane)) > firstThinLimit
 	q, sizable := o.queue(c.to, c.lane), c.size > smallRequest
 	full = full || sizable && (o.flightRoom(q, &w.flight) <= 0 || o.now() < w.pacedTo)
-	waited := o.now().Sub(c.madeAt)
-	switch o.config.Gate.Window(full, waited) {
-	case admission.Hold:
-		return false
-	case admission.Refuse:
-		o.Reply(o.config.Self, id, wire.Reply{Disposition: wire.Busy})
-	case admission.Admit:
-		if waited > markEvery {
-			c.pendingAt = o.now() // its timeout starts afresh
-		}
-		if sizable {
-			o.noteReleased(q, w, c.size)
-		}
-		o.SendLarge(c.to, c.lane, c.unsent, c.size)
-		w.inFlight, w.bytes, w.heldBytes = w.inFlight+1, w.bytes+c.size, w.heldBytes-c.size
-		c.unsent = nil
+	if full {
+		return o.expire(id)
 	}
+	if o.now().Sub(c.madeAt) > markEvery {
+		c.pendingAt = o.now() // its timeout starts afresh
+	}
+	if sizable {
+		o.noteReleased(q, w, c.size)
+	}
+	c.unsent.Waited = wire.NewWaited(o.waited(c))
+	o.SendLarge(c.to, c.lane, c.unsent, c.size)
+	w.inFlight, w.bytes, w.heldBytes = w.inFlight+1, w.bytes+c.size, w.heldBytes-c.size
+	c.unsent = nil
 	return true
+}
+
+// expire answers Busy to a held call that may wait no longer, and reports whether the call has stopped waiting.
+func (o *Outbox) expire(id uint64) bool {
+	c := o.calls.find(id)
+	if c == nil {
+		return true
+	}
+	_, writes := c.unsent.Body.(*wire.Propose)
+	queuesThere := writes && o.now() < o.paths[c.to].refusingUntil
+	if o.config.Gate.Window(admission.Wait{For: o.waited(c), Refusable: true}, queuesThere) == admission.Hold {
+		return false
+	}
+	o.Reply(o.config.Self, id, wire.Reply{Disposition: wire.Busy})
+	return true
+}
+
+// waited returns how much of its patience a held call has used.
+func (o *Outbox) waited(c *call) time.Duration {
+	return c.unsent.Waited.Duration() + o.now().Sub(c.madeAt)
 }

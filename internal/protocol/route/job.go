@@ -2,6 +2,7 @@ package route
 
 import (
 	"errors"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
@@ -34,6 +35,8 @@ type Job struct {
 	NeedsReader bool
 	// Connection is that of wire.Request.
 	Connection uint16
+	// Waited is how long its request has waited for admission.
+	Waited time.Duration
 	// Leaders has the nodes to try first for some spans, in place of the nearest replicas. They are in no order.
 	Leaders []Leader
 
@@ -44,6 +47,7 @@ type Job struct {
 	Each func(keys.Span, *wire.Reply)
 	Done func(error)
 
+	waitsFrom clock.Instant // see admission.Wait
 	inFlight  int
 	waiting   []keys.Span // for room in the window
 	unrefused int         // the requests that have been sent, less those that were answered Busy or Elsewhere

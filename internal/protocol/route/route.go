@@ -48,6 +48,7 @@ type part struct {
 	call     uint64
 	earlier  []uint64 // sendings that may yet be served, and would be as good
 	size     int
+	waited   time.Duration // when it was sent
 	sentAt   clock.Instant
 	retryAt  clock.Instant
 	over     bool
@@ -124,6 +125,7 @@ func (r *Router) Start(job *Job) {
 	if done := job.Done; job.OnLoop {
 		job.Done = func(err error) { r.Later(func() { done(err) }) }
 	}
+	job.waitsFrom = r.Clock.Now().Add(-job.Waited)
 	r.dispatch(job, job.Keys.Bounds(), history{})
 }
 
@@ -280,6 +282,8 @@ func (r *Router) sendTo(p *part, group plan.Descriptor, to plan.NodeID) {
 	p.job.unrefused++
 	request := wire.Request{Origin: p.job.Origin, Connection: p.job.Connection, Width: uint16(p.job.inFlight), Body: p.job.Body(p.span)}
 	request.Epoch, request.Partner, p.size = group.Epoch, p.partner, request.Size()
+	p.waited = r.Clock.Since(p.job.waitsFrom)
+	request.Waited = wire.NewWaited(p.waited)
 	p.retryAt = r.Clock.Now().Add(request.Timeout(r.Knobs.ResendAfter) << min(p.history.tries/2, 2))
 	tries := p.history.tries
 	r.call(&heldRequest{p, request, func(reply *wire.Reply) {
@@ -375,8 +379,9 @@ func (r *Router) receive(p *part, reply *wire.Reply) {
 			r.retry(p)
 		}
 	case wire.Busy, wire.Doubtful:
-		// An earlier sending may be nearly done, which is worth waiting for unless a disk is full.
-		if job.Yields && (p.history.sent == 1 || reply.Failure == kv.NoSpace) {
+		// An earlier sending may be nearly done, which is worth waiting for unless a disk is full or the time is up.
+		exhausted := r.Admission.Gate().Exhausted(r.Clock.Since(job.waitsFrom))
+		if job.Yields && (p.history.sent == 1 || reply.Failure == kv.NoSpace || exhausted) {
 			r.finish(job, errors.Join(ErrBusy, reply.Failure.Err()))
 		}
 		p.retryAt = r.Clock.Now().Add(5 * pause)
@@ -471,6 +476,7 @@ func (r *Router) Tick() {
 		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
 			r.finish(job, ErrTimeout)
 		case p.to != 0 && (r.lost(p) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
+			job.waitsFrom = max(job.waitsFrom, now.Add(-p.waited)) // it has waited for a failure, and not for room
 			r.retry(p)
 		case p.to != 0 && p.well && r.Peers.Health(p.to) == liveness.Degraded:
 			r.retry(p)

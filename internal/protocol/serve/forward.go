@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/invariant"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -93,6 +94,7 @@ func (t *table) forward(req *Request, to plan.NodeID) {
 	}
 	message := *req.Message
 	message.Hops++
+	message.Waited = wire.NewWaited(wait.For)
 	req.sent++
 	req.nextHop, req.forwarded = to, t.call(req, to, toForward, message)
 }
@@ -145,10 +147,12 @@ func (t *table) relay(call *Call, reply *wire.Reply) bool {
 		if req.sent == 1 || req.command() == nil && req.OpensWork() {
 			return true // no other sending of it can have had an effect
 		}
-		if reply.Failure != kv.NoSpace {
+		// A coordinator of an earlier release settles a write only for want of space.
+		exhausted := req.OpensWork() && t.gate.Exhausted(t.wait(req).For) && t.node.Peers.Membership().Active(version.Release4)
+		if reply.Failure != kv.NoSpace && !exhausted {
 			return false // overload passes, so it is waited out
 		}
-		*reply = wire.Reply{Disposition: wire.Doubtful, Failure: kv.NoSpace} // the coordinator must settle it
+		*reply = wire.Reply{Disposition: wire.Doubtful, Failure: reply.Failure} // the coordinator must settle it
 	case wire.Moved:
 		if req.retries == 0 {
 			t.retrySoon(req)

@@ -28,6 +28,7 @@
 package serve
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -293,8 +294,20 @@ func (h *Handler) Tick() {
 	}
 	h.writes.congested, h.writes.slowed.small, h.writes.slowed.large = false, false, false
 	h.reads.allowance.refill(t.node.Clock.Now())
+	var held []*Request
 	for req := range t.awake() {
-		h.tend(req)
+		if req.held && req.Writes() {
+			held = append(held, req)
+		} else {
+			h.tend(req)
+		}
+	}
+	// A write that has waited on its way here goes first. In order of arrival, none would last until its turn.
+	slices.SortStableFunc(held, func(a, b *Request) int { return cmp.Compare(a.waitsFrom, b.waitsFrom) })
+	for _, req := range held {
+		if t.has(req) {
+			h.tend(req)
+		}
 	}
 	t.compact()
 	h.reads.tick()
@@ -318,8 +331,12 @@ func (h *Handler) tend(req *Request) {
 	case req.held:
 		h.start(req)
 	case overdue && (req.failed || t.gate.MayRetry(req.Message.Size())):
+		if t.groupDown() {
+			req.excuseAttempt(now)
+		}
 		h.retry(req)
 	case req.forwarded != nil && lost(req.nextHop) && !h.mayBeQueued(req):
+		req.excuseAttempt(now)
 		h.start(req)
 	case req.poll != nil && req.mayMissWrites() && slices.ContainsFunc(req.poll.needed, lost):
 		h.reads.reroute(req)

@@ -21,6 +21,8 @@ type Request struct {
 	alone   [1]*Request // itself, as a list for the table's index
 	regions regions
 
+	waitsFrom clock.Instant // see admission.Wait
+
 	attempt
 	forwarding
 	fanOut
@@ -57,7 +59,7 @@ type attempt struct {
 
 // NewRequest returns a request that has just arrived.
 func NewRequest(from plan.NodeID, message *wire.Request, now clock.Instant) *Request {
-	req := &Request{From: from, Message: message}
+	req := &Request{From: from, Message: message, waitsFrom: now.Add(-message.Waited.Duration())}
 	req.Owner, req.alone[0], req.Footprint, req.Arrived = req, req, message.Body.Footprint(), now
 	req.regions.list(message)
 	switch body := message.Body.(type) {
@@ -119,6 +121,11 @@ func (req *Request) AnyReaderServes() bool {
 func (req *Request) readsLatest() bool {
 	_, reads := req.Message.Body.(*wire.Read)
 	return reads && req.mayMissWrites()
+}
+
+// excuseAttempt gives back the time of an attempt that has waited for a failure, and not for room.
+func (req *Request) excuseAttempt(now clock.Instant) {
+	req.waitsFrom = req.waitsFrom.Add(now.Sub(req.startedAt))
 }
 
 // retryBy has the request looked at again no later than an instant, unless that is zero.

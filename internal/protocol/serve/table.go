@@ -224,7 +224,7 @@ func (t *table) reject(req *Request, reply wire.Reply) {
 
 // wait describes a request to admission control.
 func (t *table) wait(req *Request) admission.Wait {
-	return admission.Wait{For: t.node.Clock.Since(req.Arrived), Refusable: req.sent == 0}
+	return admission.Wait{For: t.node.Clock.Since(req.waitsFrom), Refusable: req.sent == 0}
 }
 
 // retrySoon has a request whose attempt has failed started again after a short pause.

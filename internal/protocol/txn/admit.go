@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
@@ -46,7 +47,7 @@ func Exempt(caller route.Caller, t *kv.Txn, f kv.Footprint) bool {
 func (c *Coordinator) enqueue(op *operation, groups int, first func(*Coordinator, *operation)) {
 	op.first, op.demand = first, admission.Demand{
 		Connection: op.connection(), Writes: len(op.footprint.Writes) > 0, Groups: groups, Spans: len(op.footprint.All), Bytes: op.size,
-		Stranded: c.stranded(op.footprint.All, groups),
+		Stranded: c.stranded(op.footprint.All, groups), Waited: op.timing.queued,
 	}
 	if Exempt(op.caller, op.txn, op.footprint) || c.enterBatch(op) && c.enterOrdinary(op) {
 		c.launch(op)
@@ -76,6 +77,7 @@ func (c *Coordinator) enter(q *admission.FairQueue[*operation], seat *admission.
 	if q.Enter(seat, op, op.demand) {
 		return true
 	}
+	op.inLineFrom = c.Clock.Now()
 	left := op.deadline.Sub(c.Clock.Now())
 	if timed, ok := op.caller.(Timed); ok {
 		if own, ok := timed.TimeLeft(); ok {
@@ -85,6 +87,9 @@ func (c *Coordinator) enter(q *admission.FairQueue[*operation], seat *admission.
 	q.Limit(seat, left)
 	return false
 }
+
+// noteWait charges an operation for the line that it has just left.
+func (op *operation) noteWait(c *clock.Clock) { op.demand.Waited += c.Since(op.inLineFrom) }
 
 // stranded reports whether one of the first groups of some keys may have lost its majority. The directory does not say
 // which replicas vote, so any two that are down are enough.
@@ -103,16 +108,17 @@ func (c *Coordinator) stranded(set keys.Set, groups int) bool {
 // AdmitWaiting starts the operations for which there is now room. It must be called in each iteration.
 func (c *Coordinator) AdmitWaiting() {
 	for op, ok := c.batch.Next(); ok; op, ok = c.batch.Next() {
-		if c.enterOrdinary(op) {
+		if c.enterOrdinary(op) { // it has yielded by choice, which takes nothing from its patience
 			c.startLate(op)
 		}
 	}
 	for op, ok := c.backlog.Next(); ok; op, ok = c.backlog.Next() {
-		if c.enter(c.queue, op.seat, op) {
+		if op.noteWait(c.Clock); c.enter(c.queue, op.seat, op) {
 			c.startLate(op)
 		}
 	}
 	for op, ok := c.queue.Next(); ok; op, ok = c.queue.Next() {
+		op.noteWait(c.Clock)
 		c.startLate(op)
 	}
 }

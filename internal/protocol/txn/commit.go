@@ -51,7 +51,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 	}
 	all, isPadded := c.padded(op.footprint.All)
 	a := &attempt{c: c, op: op, id: c.tickets.issue(), all: all}
-	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true}
+	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true, Waited: op.demand.Waited}
 	cutter := op.txn.Cutter()
 	var home *group.Home
 	if groups > c.Knobs.MaxListings {

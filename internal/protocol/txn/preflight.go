@@ -35,7 +35,7 @@ func (c *Coordinator) writeAcross(op *operation) {
 	}
 	width := 0
 	c.Router.Start(&route.Job{
-		Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true,
+		Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true, Waited: op.demand.Waited,
 		Body: func(span keys.Span) wire.Body {
 			if d, _ := c.Router.Directory.Lookup(span.Start); isPadded && d.Span.Covers(span) {
 				return &wire.Ping{Keys: listed.Within(d.Span)} // so that the group corrects those bounds

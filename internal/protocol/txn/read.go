@@ -58,7 +58,7 @@ func (c *Coordinator) gathering(
 	held, cutter := 0, txn.Cutter()
 	job := &route.Job{
 		Keys: set, Origin: c.Self, Deadline: op.deadline, Yields: !op.committed, Caller: op.caller, Connection: uint16(op.connection()),
-		Body: func(span keys.Span) wire.Body { return body(cutter.Part(span)) },
+		Waited: op.demand.Waited, Body: func(span keys.Span) wire.Body { return body(cutter.Part(span)) },
 	}
 	if op.txn.Large() {
 		job.Window = min(largeWindow, c.Knobs.Window)

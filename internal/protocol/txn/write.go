@@ -34,7 +34,7 @@ func (c *Coordinator) write(op *operation) {
 	w := &writing{c: c, op: op, command: group.Write{Ticket: c.tickets.ticket(c.tickets.issue()), Age: op.age, Txn: op.txn}}
 	w.propose = c.warranted(op, &w.command)
 	w.job = route.Job{
-		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true,
+		Keys: op.footprint.All, Origin: c.Self, Deadline: op.deadline, Whole: true, Yields: true, Waited: op.demand.Waited,
 		Body: func(keys.Span) wire.Body { return &w.propose },
 		Each: w.hear,
 		Done: w.done,
@@ -63,14 +63,14 @@ func (w *writing) done(err error) {
 	switch c, op, id := w.c, w.op, w.command.ID(); {
 	case errors.Is(err, route.ErrScattered):
 		c.fence(op, id, nil)
-	case errors.Is(err, kv.ErrNoSpace) && w.job.MayTakeEffect():
-		c.fence(op, id, kv.ErrNoSpace)
+	case errors.Is(err, route.ErrBusy) && w.job.MayTakeEffect():
+		c.fence(op, id, harmless(err))
 	default:
 		c.wrote(op, id, w.outcome, cmp.Or(doubtful(&w.job, err), w.reason))
 	}
 }
 
-// fence settles the fate of a write whose group has split under it, or has had no space for one of its
+// fence settles the fate of a write whose group has split under it, or has had no room for one of its
 // several sendings. It may have been applied already, or may yet be. Either would go through the group that
 // holds its first key. If it is refused, the operation fails with ifRefused, or is tried again if that is nil.
 func (c *Coordinator) fence(op *operation, id group.RequestID, ifRefused error) {

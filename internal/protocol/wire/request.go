@@ -1,8 +1,8 @@
 package wire
 
 import (
+	"math"
 	"slices"
-
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
@@ -24,10 +24,24 @@ type Request struct {
 	Epoch  plan.Epoch  // of the descriptor that Origin went by; zero if it went by none
 	// Connection tells the clients of Origin apart, well enough for their reads to take turns. It may be zero.
 	Connection uint16
+	// Waited is how much of its patience it has used. A node of an earlier release ignores it.
+	Waited Waited
 	// Partner is a key in one of the transaction's other groups, if it has any. It may be cut short.
 	Partner string
 	Body    Body
 }
+
+// Waited is the time that a request has been on its way, at all its hops. Its steps are so long that it is nearly always zero,
+// and takes no bytes.
+type Waited uint8
+
+const waitedStep = 50 * time.Millisecond
+
+// NewWaited rounds down.
+func NewWaited(d time.Duration) Waited { return Waited(min(max(d, 0)/waitedStep, math.MaxUint8)) }
+
+// Duration is the inverse of NewWaited.
+func (w Waited) Duration() time.Duration { return time.Duration(w) * waitedStep }
 
 // Withdraw says that nobody waits any more for a request that scans, so its receiver may stop.
 type Withdraw struct {

@@ -18,6 +18,7 @@ func (m *Request) Code(c *codec.Coder) {
 	if txn := m.Txn(); txn != nil {
 		codec.Uint(c, 290, &txn.Waivers)
 	}
+	codec.Uint(c, 420, &m.Waited)
 	c.Require(m.Body != nil || !known) // the packet drops a request of a later release
 }
 
