@@ -132,7 +132,7 @@ func (rep *localReplica) mayApply(e *replica.Entry) bool {
 	switch e.Command.(type) {
 	case nil, *group.Write, *group.Prepare, *group.Refuse, *group.Resolve, *group.Compact, *group.Forget,
 		*group.Advance, *group.Dismiss, *group.Lead, *group.Accept, *group.Load: // these change only the replica and its keys
-		rep.stopped = rep.stopped || rep.copies.pending+rep.replica.PendingCopies() > 0
+		rep.stopped = rep.stopped || rep.copies.pending+rep.replica.PendingCopies()+rep.copies.arrears+rep.replica.Arrears() > 0
 	default:
 		rep.stopped = true
 	}
