@@ -154,6 +154,13 @@ groups:
           summary: "{{ $labels.instance }} takes over 100 ms to sync its log. Check its disk."
           runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-disk-is-slow
 
+      - alert: MachineSlow
+        expr: avg_over_time(shapeshift_slow_cpu[10m]) > 0.2
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gets too little CPU, so it has stopped leading. Check its host and its quota."
+          runbook_url: https://github.com/shapeshift-kv/shapeshift/blob/main/docs/failures.md#a-machine-is-slow
+
       - alert: DiskFull
         expr: shapeshift_disk_full == 1
         for: 1m

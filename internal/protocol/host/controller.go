@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/reconfig"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
@@ -13,6 +14,9 @@ import (
 // Worked tells the host for what share of the last tenth of a second its loop was working, and how long its inputs
 // waited for that, on average.
 func (h *Host) Worked(share float64, waited time.Duration) { h.node.Worked(share, waited) }
+
+// Ran tells the host how its process has been run in that time. Call it just before Worked, or never.
+func (h *Host) Ran(r liveness.Run) { h.node.Peers.Ran(r) }
 
 // WaitedForCores tells the host how long its threads have lately waited, each time that one wanted a core. It need be called only
 // while Status.DelayWanted.

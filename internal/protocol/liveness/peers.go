@@ -35,7 +35,8 @@ type peer struct {
 	leaving, inMinority bool
 	unleased, slowCPU   bool
 	disk                DiskReport
-	syncTime            time.Duration
+	syncTime, lateWake  time.Duration
+	mostCores           float64
 
 	// What the last Tick found.
 	health         Health
@@ -69,6 +70,7 @@ type Peers struct {
 	all  []*peer // in order of ID
 
 	timing    timing
+	cores     cores
 	reach     reach
 	leaving   bool
 	ownHealth Health // as the last Tick found it
@@ -217,6 +219,7 @@ func (p *Peers) Heartbeat(to plan.NodeID) *wire.Heartbeat {
 		Sync: p.OwnDisk.recent.Truncate(time.Millisecond), Slow: p.IsSlow(), Full: disk.Full, LowSpace: disk.LowSpace,
 		InMinority: p.reach.inMinority, Suspicion: p.recentSuspicion(), DiskShortBy: disk.ShortBy, StoreBehind: disk.StoreBehind,
 		ApplyBehind: disk.ApplyBehind, SlowCPU: p.OwnLoop.slow && !disk.Slow,
+		LateWake: p.cores.late.Truncate(time.Millisecond), CentiCores: uint32(100 * p.cores.most),
 		Lineage: p.Rollback.lineage, Unconfirmed: !p.Rollback.lineageConfirmed,
 	}
 }
@@ -242,6 +245,7 @@ func (p *Peers) Hear(from plan.NodeID, h *wire.Heartbeat, detoured bool) bool {
 		peer.disk = DiskReport{Slow: slowDisk, StillSlow: stillSlow(slowDisk, h.Sync), Full: h.Full, LowSpace: h.LowSpace, Sync: h.Sync}
 		peer.disk.ShortBy, peer.disk.StoreBehind, peer.unleased = h.DiskShortBy, h.StoreBehind, h.Unleased
 		peer.disk.ApplyBehind, peer.slowCPU = h.ApplyBehind, h.SlowCPU
+		peer.lateWake, peer.mostCores = h.LateWake, float64(h.CentiCores)/100
 	}
 	p.Rollback.hearLineage(from, h.Lineage, !h.Unconfirmed, h.Echo, h.EchoNonce)
 	if h.EchoNonce != p.Rollback.boot.Nonce || h.Echo == 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/env/envtest"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
@@ -23,7 +24,9 @@ import (
 //	watch NODES | watch sites                           from now on, in place of those watched so far
 //	peer NODES OPTION...                                say how those behave from now on; see fakePeer.set
 //	disk [sync=DURATION] [total=BYTES free=BYTES] [declined-snapshot]
-//	loop waited=DURATION [usual=DURATION]               its delay from now on, and that of most nodes if they are faster
+//	loop waited=DURATION [usual=DURATION] [refusing]    its delay from now on, and that of most nodes if they are faster
+//	process used=DURATION [late=DURATION]               the CPU that it gets in each 100 ms, and how late its threads wake
+//	finalize                                            activate the latest version
 //	run DURATION                                        print what each tick finds, and when
 //	pause DURATION                                      let time pass, with no iteration
 //	show NODES QUESTION... | self QUESTION...           see describe and describeSelf
@@ -45,13 +48,14 @@ type script struct {
 	members membership.View
 	fakes   map[plan.NodeID]*fakePeer
 
-	watched       plan.Nodes
-	watchesSites  bool
-	ticks         int
-	syncTime      time.Duration
-	waited, usual time.Duration
-	syncEndsAt    clock.Instant
-	markedAt      clock.Instant // the last command that changed a peer; requests count as sent then
+	watched      plan.Nodes
+	watchesSites bool
+	ticks        int
+	syncTime     time.Duration
+	queue        liveness.Queue
+	ran          liveness.Run
+	syncEndsAt   clock.Instant
+	markedAt     clock.Instant // the last command that changed a peer; requests count as sent then
 }
 
 // A fakePeer answers node 1's heartbeats.
@@ -81,7 +85,10 @@ func (s *script) run(c envtest.Command) {
 	case "disk":
 		s.setDisk(c)
 	case "loop":
-		s.waited, s.usual = c.Option("waited", "").Duration(), c.Option("usual", "-1s").Duration()
+		usual := c.Option("usual", "-1s").Duration()
+		s.queue = liveness.Queue{Waited: c.Option("waited", "").Duration(), Usual: max(usual, 0), Outpaced: usual >= 0, Refusing: c.Has("refusing")}
+	case "process":
+		s.ran = liveness.Run{Lasted: 4 * tick, Used: c.Option("used", "").Duration(), Late: c.Option("late", "0s").Duration()}
 	case "run":
 		for elapsed := tick; elapsed <= c.Arg(0).Duration(); elapsed += tick {
 			s.report(c, elapsed, s.iterate(tick))
@@ -107,6 +114,9 @@ func (s *script) call(c envtest.Command) {
 		s.Leave()
 	case "remove":
 		s.members.Members[c.Arg(0).Node()-1].Standing = membership.Removed
+		s.SetMembership(new(s.members))
+	case "finalize":
+		s.members.Version = version.At(version.Latest)
 		s.SetMembership(new(s.members))
 	case "pin":
 		s.members.Policies = policy.Table{{PinLeader: plan.Site(c.Arg(0).Text)}}
@@ -149,6 +159,7 @@ func (s *script) call(c envtest.Command) {
 }
 
 func (s *script) boot(c envtest.Command) {
+	*s = script{}
 	s.clock.Advance(clock.Instant(time.Hour), time.Time{})
 	s.fakes, s.markedAt = make(map[plan.NodeID]*fakePeer), s.clock.Now()
 	sites := c.Option("sites", "5").Int()
@@ -201,6 +212,10 @@ func (f *fakePeer) set(c envtest.Command, option string, now *clock.Clock) {
 		f.says.Slow = true
 	case "slow-cpu":
 		f.says.Slow, f.says.SlowCPU = true, true
+	case "waking-late":
+		f.says.LateWake = 40 * time.Millisecond
+	case "two-cores":
+		f.says.CentiCores = 200
 	case "full":
 		f.says.Full = true
 	case "watching":
@@ -236,7 +251,8 @@ func (s *script) iterate(gap time.Duration) liveness.Changes {
 		s.Watchlist.WatchSites()
 	}
 	if s.ticks++; s.ticks%4 == 0 {
-		s.OwnLoop.Waited(s.waited, s.usual, s.usual >= 0)
+		s.Ran(s.ran)
+		s.OwnLoop.Waited(s.queue)
 		for _, m := range s.members.Members[1:] {
 			s.exchange(m.ID, s.fakes[m.ID])
 		}

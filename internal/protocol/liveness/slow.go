@@ -44,21 +44,33 @@ func (s *slowness) review(now clock.Instant) bool {
 	return s.slow != was
 }
 
-// A Loop judges whether this node's machine is slow: its inputs queue, and it works more slowly than most nodes, whose inputs
-// do not. A node that merely has more work than the others is not slow, since its roles would take the queue with them. See
-// journal/slow-machine.md.
+// A Loop judges whether this node's machine is slow: its inputs queue while most nodes' do not, and it is starved of CPU
+// (starved.go) or works more slowly than they do. A node that merely has more work than the others is not slow, since its roles
+// would take the queue with them. See journal/slow-machine.md.
 type Loop struct {
 	slowness
 	waited, usual time.Duration // at the last report
+
+	denied  time.Duration // for which inputs wait for a processor, before they reach the loop
+	starved bool
 }
 
-// Waited takes in the loop's queueing delay in the last tenth of a second, the usual one, and whether most nodes work faster.
-func (l *Loop) Waited(waited, usual time.Duration, outpaced bool) {
-	l.waited, l.usual = waited, usual
+// A Queue is what a loop's inputs have met in the last tenth of a second.
+type Queue struct {
+	Waited, Usual time.Duration // the loop's queueing delay, and that of most nodes
+	Outpaced      bool          // most nodes work faster
+	Refusing      bool          // it is refusing work and the cluster at large is not, which keeps its queue short
+}
+
+// Waited takes in a report.
+func (l *Loop) Waited(q Queue) {
+	l.waited, l.usual = q.Waited+l.denied, q.Usual
 	switch {
-	case !l.standsOut(slowWait):
+	case !l.standsOut(slowWait) && !(l.slow && (q.Refusing || l.denied > 0)):
 		l.keptUp(loopStep)
-	case outpaced || l.slow || l.overrun+loopStep < slowAfter: // speeds take longer to show, so only the verdict waits for them
+	case l.starved && !l.slow && l.overrun >= (starvedReports-1)*loopStep:
+		l.overran(slowAfter)
+	case q.Outpaced || l.slow || l.overrun+loopStep < slowAfter: // speeds take longer to show, so only the verdict waits for them
 		l.overran(loopStep)
 	}
 }

@@ -94,7 +94,10 @@ func (n *Node) Worked(share float64, waited time.Duration) {
 	n.Admission.SetFarthest(n.Heartbeater.Farthest())
 	n.Controller.Meter().Worked(share)
 	n.Controller.Meter().Waited(waited)
-	n.Peers.OwnLoop.Waited(waited, n.Controller.View().UsualWait(), n.Controller.View().Outpaced())
+	view := n.Controller.View()
+	n.Peers.OwnLoop.Waited(liveness.Queue{
+		Waited: waited, Usual: view.UsualWait(), Outpaced: view.Outpaced(), Refusing: n.Admission.Overloaded() && !view.Overloaded(),
+	})
 	n.Controller.Meter().Refusing(n.Admission.Overloaded())
 }
 

@@ -44,6 +44,8 @@ type (
 		Backlogged bool          // its disk has more to write than it can take; likewise
 		Pacing     bool          // it has batch work, and so wants to hear of its peers' delays
 		Delay      time.Duration // for which work queues there, if that is wanted
+		LateWake   time.Duration // by which its threads have lately woken; see liveness.Run
+		CentiCores uint32        // the most CPU that it has lately had with no such wait, in hundredths of a processor
 
 		Lineage     Lineage
 		Unconfirmed bool // the sender has restarted warm, and some of its replicas have yet to rejoin
@@ -164,6 +166,8 @@ func (m *Heartbeat) Code(c *codec.Coder) {
 	codec.Bool(c, 271, &m.Pacing)
 	codec.Bool(c, 310, &m.ApplyBehind)
 	codec.Bool(c, 320, &m.SlowCPU)
+	codec.Int(c, 321, &m.LateWake)
+	codec.Uint(c, 322, &m.CentiCores)
 }
 
 // Code implements codec.Value.

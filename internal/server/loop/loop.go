@@ -85,6 +85,8 @@ type Loop struct {
 	wanted atomic.Bool // an iteration must yet begin
 	short  atomic.Bool // iterations have lately been
 
+	sentinel sentinel
+
 	// Used only by the host's owner.
 	owner      sync.Mutex
 	timer      socket.Timer
@@ -139,6 +141,7 @@ func Start(config Config) (*Loop, error) {
 	for range l.helpers.count() {
 		l.running.Go(func() { l.helpers.run(l.stopped) })
 	}
+	l.running.Go(func() { l.sentinel.run(l.stopped) })
 	l.running.Go(l.run)
 	return l, nil
 }
@@ -229,6 +232,7 @@ func (l *Loop) publish(at clock.Instant) {
 	l.publishedAt.Store(int64(at))
 	waited := l.intake.takeWait()
 	share := l.helpers.review(l.worked, waited, at.Sub(l.statusAt))
+	l.host.Ran(l.sentinel.take(at.Sub(l.statusAt), usedCPU()))
 	l.host.Worked(share, waited)
 	l.host.SetThreads(l.helpers.threads)
 	l.config.Metrics.noteLoad(share, waited, l.helpers.threads)

@@ -127,6 +127,11 @@ func (s scrape) host(status *host.Status, r *membership.View) {
 		slow = 1
 	}
 	s.add("slow_disk", "Whether this node has stopped leading and reading, as its disk is slow.", slow, nil)
+	starved := 0.0
+	if status.SlowCPU {
+		starved = 1
+	}
+	s.add("slow_cpu", "Whether this node has stopped leading and reading, as it gets too little CPU.", starved, nil)
 	full := 0.0
 	if status.FullDisk {
 		full = 1
