@@ -41,8 +41,8 @@ import (
 // reportLifetime is how long a peer's load report is believed.
 const reportLifetime = time.Second
 
-// sizingDisk is what a node reports until it knows how much it holds.
-var sizingDisk = place.Disk{Known: true}
+// noRoom is what a node reports until it knows how much it holds, and what one that is slow is taken to report.
+var noRoom = place.Disk{Known: true}
 
 // A Replica is what can be read of one of the node's replicas. Lag and Switching are asked only of one that leads.
 type Replica interface {
@@ -102,6 +102,7 @@ type peerLoad struct {
 	place.Load
 	disk  place.Disk
 	busy  float64
+	wait  float64        // for its loop, in milliseconds
 	offer reserve.Amount // what is left of it
 	price float64
 	at    clock.Instant
@@ -129,7 +130,7 @@ func (b *Balancer) SetFreeDisk(bytes int64) {
 
 // Hear takes in a peer's load report.
 func (b *Balancer) Hear(from plan.NodeID, r *advice.LoadReport) {
-	b.peers[from] = peerLoad{r.Load, r.Disk, r.Reading.Busy, r.Offer, r.Price, b.view.Clock.Now()}
+	b.peers[from] = peerLoad{r.Load, r.Disk, r.Reading.Busy, r.Reading.Wait, r.Offer, r.Price, b.view.Clock.Now()}
 }
 
 // Grant answers a leader's requests for room.
@@ -141,7 +142,7 @@ func (b *Balancer) Report(r *advice.LoadReport, peers int) {
 	b.load.measure(b.shedder.moving())
 	r.Load, r.Disk, r.Price, r.Offer = b.load.total, b.load.disk, b.load.price(), b.reservations.offer(peers)
 	if b.load.sizing() { // it offers no room, or its neighbours would fill it
-		r.Disk = sizingDisk
+		r.Disk = noRoom
 	}
 }
 

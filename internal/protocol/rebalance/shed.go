@@ -81,6 +81,10 @@ func (s *shedder) neighbourhood(nodes plan.Nodes) *neighbourhood {
 	busy := s.load.busy
 	for _, node := range nodes {
 		if peer, ok := s.peers[node]; ok && !s.view.Troubled(node) {
+			// A slow node has few bytes because it is slow. Only a node that is short of room gives it more.
+			if s.view.FarBehind(peer.wait) && s.load.disk.Roomy(s.load.total) {
+				peer.disk = noRoom
+			}
 			n.neighbours = append(n.neighbours, place.Neighbour{Node: node, Load: peer.Load, Disk: peer.disk, Occupied: peer.busy > occupied})
 			n.urgent = n.urgent || busy > pressed && utilization(peer.busy) < utilization(busy)-urgentGap && !s.view.Short(node)
 		}

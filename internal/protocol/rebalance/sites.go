@@ -91,7 +91,7 @@ func (b *Balancer) meanDisk(site int) (mean place.SiteDisk, heard bool) {
 		if node == b.view.Self {
 			peer, ok = peerLoad{Load: b.load.total, disk: b.load.disk}, !b.load.sizing()
 		}
-		if ok && peer.disk != sizingDisk {
+		if ok && peer.disk != noRoom {
 			nodes++
 			mean.Known, mean.Free, mean.Bytes = mean.Known && peer.disk.Known, mean.Free+peer.disk.Free, mean.Bytes+peer.Bytes
 		}

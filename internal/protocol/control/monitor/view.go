@@ -53,6 +53,11 @@ func (v *View) Queueing() bool {
 // against that of another node unless that is zero.
 func (v *View) WaitBeyond(node plan.NodeID) float64 { return v.gauge.WaitBeyond(v.meter.Wait(), node) }
 
+// FarBehind reports whether another node's queue, of so many milliseconds, is long and stands out against this node's.
+func (v *View) FarBehind(wait float64) bool {
+	return wait > 2*observe.Millis(admission.LongWait)+3*v.meter.Wait()
+}
+
 // UsualWait returns how long inputs wait for loops in most sites.
 func (v *View) UsualWait() time.Duration {
 	return time.Duration(v.gauge.UsualWait() * float64(time.Millisecond))
