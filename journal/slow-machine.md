@@ -1,7 +1,7 @@
 # One slow machine
 
 **Summary.** One node that lost two thirds of its CPU at night made over 550,000 requests of the other sites fail in 24 s. A node now finds for itself that it is slow, and gives up its roles as it does [for a slow disk](ailing.md).
-None of those then fails, and their mean is 158 to 294 ms where it was about 6 s. **The 2 s bound is still missed,** by requests of 3 to 5 s, and up to 4,965 requests of the slow node's own site still fail.
+None of those then fails, and their mean is 158 to 294 ms where it was about 6 s. The 2 s bound was still missed, by requests of 3 to 5 s. [A node that is starved of CPU](#a-starved-node) now knows within a second, and **under a CPU quota the bound holds in every site.**
 
 Found by a model that ran the benchmark [on separate machines](where-the-time-goes.md#fifteen-machines-of-8-cores), where some host always withheld half of one.
 
@@ -63,17 +63,54 @@ It had begun to collapse before the node was slowed, while the kernel took a thi
 In the simulation, with one of Rotterdam's three nodes three times slower for 22 s, the night's mean went from 190 ms to 76, and its longest request from 8.4 s to 1.1.
 `TestASlowMachineHoldsUpNoOtherSite` has a slow leader of every group. Before, the other sites' mean stayed at 820 ms. It is now back at 101 within 4 s.
 
+## A starved node
+
+A trace of the verdict's inputs on a real node, which a cgroup's quota left a third of its CPU, showed why [the tester](#what-a-tester-found) saw so few verdicts.
+
+- The process was frozen for 80 to 200 ms at a time. Its inputs waited in the sockets, and the loop saw a wait of 3 to 20 ms in most reports.
+- Its speed is an average over 2 s, and took 2.4 s to show.
+- The verdict came after 4.8 s. It lapsed 5 s later, while the node was still frozen for 80 ms in every 100.
+
+A goroutine now sleeps for 10 to 30 ms again and again, and measures how late it wakes (`loop/sentinel.go`). Heartbeats carry that, and the most CPU that the node has lately had. The rule is in `liveness/starved.go`:
+
+| the node is starved if, in four reports | or else |
+| --- | --- |
+| its threads wake over 4 ms late, and three times as late as most of its peers' | nodes that share a machine would all give up their roles |
+| with its queue that comes to 15 ms, and stands out | nobody would gain by the move |
+| it gets under 0.7 of the CPU that it, or its median peer, has had | a leader that has merely reached a quota which all have would pass its roles round the cluster |
+
+A node that wakes 25 ms late on under half a core is starved whatever it has had, since one with little work never shows a fall. The verdict now lasts for as long as the node wakes late, or refuses work while the cluster at large does not.
+It has a gauge and an alert. The old rule remains, for a machine that runs its threads promptly but slowly.
+
+Fifteen real nodes played the night at its full rate, with a fifth of the rows, on a separate machine of 32 cores. The busiest node of Rotterdam used about 1.9 cores, and a quota held it to a third of that for 16 s. The builds took turns. Figures are for the 19 s around that.
+
+| | 63740c7d | with this |
+| --- | --- | --- |
+| until the verdict, s | 1.9; 2.4; 2.1 | 0.6; 0.8; 0.7 |
+| it lapsed too soon | no; yes; yes | no; no; no |
+| other sites: mean, ms (about 105 before) | 164; 160; 151 | 118; 115; 115 |
+| longest, s | 2.4; 2.3; 2.7 | **1.2; 1.2; 1.2** |
+| Rotterdam: mean, ms | 372; 214; 179 | 89; 99; 94 |
+| longest, s | 7.6; 4.1; 3.6 | **1.5; 1.6; 1.3** |
+| withheld by the host in the whole run, s | 9; 13; 16 | 16; 8; 9 |
+
+Nothing failed or was wrong, no other node had a verdict, and the runs took the same CPU. `liveness/testdata/starved` has the rules.
+
+**Its cost** is 50 wake-ups a second, and up to 7 bytes in a heartbeat. If every node has a quota of under half a core, one that is throttled alone passes its roles on, at worst every 27 s.
+
+**The balancer** gave bytes to a slow node [because it had few](two-terabytes.md#a-fifth-of-the-load-was-copied-again). A node now takes a neighbour whose queue is over 4 ms and three times its own to have no room, unless it is short of room itself (`rebalance/testdata/restart`). That was not run at size.
+
 ## What is left
 
-- The verdict takes about 2 s. We take the backlog of those seconds to be what breaks the bound, but did not trace it.
-- The slow node's own clients still wait for its loop, behind the entries that it follows. Its health check says that it serves, so they stay, and some of their requests fail.
+- A machine that works slowly, but wakes its threads on time, is still found only by its speed, after about 2 s. So is any slow machine until an upgrade from v0.3.0 has been finalized.
+- The slow node's own clients still wait for its loop, behind the entries that it follows. Its health check says that it serves, so they stay, and it may refuse some of their requests.
 - A node that keeps up once it has no roles gets them back, and may lose them again, at worst every 27 s.
 - A slow disk was left as it was. Its limit is 100 ms, so a disk with syncs of 80 ms keeps its roles. That was not run at night.
 - Only nights were run. By day a slow reader would lose its lease too, and its site would read those keys from another.
 
 ## What a tester found
 
-A model that wrote none of this ran ebd9a484 eleven times in five sites, with kills, pauses, cuts, slow nodes and older releases, and checked 3.27 million answers. Nothing was lost or wrong. These leads were not repeated with a control:
+A model that wrote none of this ran ebd9a484 eleven times in five sites, with kills, pauses, cuts, slow nodes and older releases, and checked 3.27 million answers. Nothing was lost or wrong. These leads were not repeated with a control. The first two and the last [have since been fixed](#a-starved-node):
 
 - **A node that is frozen in slices, as by a CPU quota, got no verdict in 11 of 12 episodes.** One lasted 36 s. Its guess is that time in the socket does not count as the loop's wait.
 - **The verdict lapses after 4 to 6 s while the node is still starved,** as it did [on separate machines](three-times-the-rate.md#hard-cases). With two such nodes the p99 of puts was 2.4 to 4.8 s, their own clients included.
