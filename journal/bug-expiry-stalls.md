@@ -22,9 +22,13 @@ A page now has 16,000 rows, and a reaper that polls finishes a lease straight af
 **A new lease was seen only by the next poll.** With many more leases, or a slow link, a short one could be late by four times a poll's length.
 When polls are that slow, the reaper now also follows each 64th of its span with a feed of its own. It need not find the row, since that stops only its own feed. `TestALeaseGrantedBetweenSlowPollsEndsInTime` failed before.
 
-**What is left.** A new lease in the same 64th as such a row still waits for a poll. `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow` is marked. A feed that passed locks would mend that, but it would give changes out of order.
+**A new lease in the same 64th still waited for a poll.** A feed that passed locks would mend that, but it would give changes out of order. Instead the reaper probes each part after each poll, and cuts one that is stopped
+at 16 of the leases that the poll has shown, until the lease with the obstacle has a part to itself (`ttl/parts.go`). Unlike the first cuts, these go on beside the polls, and take a second each, since they do not wait for a read to fail.
+`TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow` and `TestALeaseAmidManyBesideALockedOneEndsInTimeThoughPollsAreSlow` failed before. This was not run on real nodes.
 
-**Cost.** Each reaper makes a small read every second. Polls read all its leases, for at most a quarter of the time. Larger pages make them more frequent, so they use more of a link. A lease that is due just as the obstacle comes can end about 2 s later than it would.
+**What is left.** A reaper makes at most 1,024 parts, and a cut makes up to 33. So among many leases, with dozens of obstacles at once, some parts stay stopped, and their new leases wait for a poll.
+
+**Cost.** Each reaper makes a small read every second. Slow polls add a small read of each part. Polls read all its leases, for at most a quarter of the time. Larger pages make them more frequent, so they use more of a link. A lease that is due just as the obstacle comes can end about 2 s later than it would.
 Replicas of v0.2.0 ignore the waiver. `LeaseLeases` still fails while any lease's row cannot be read.
 
 **Tests.** `sim.TestLeasesEndInTimeBesideARevocationThatCannotFinish`, in which all 20 leases were over 15 s late with the cuts. In `ttl`: `TestARowThatCannotBeReadKeepsNoOtherLeaseAlive`, `TestALockedRowDelaysNoOtherLeasesEnd`,

@@ -47,14 +47,14 @@ func (r *reaper) follow() {
 		rev, err = r.load(r, source, kv.Query{})
 	}
 	if err == nil {
-		r.followSpan(r.span, source, rev)
+		r.followSpan(r.span, source, rev, func() bool { return true })
 	}
 }
 
-// followSpan notes the changes to some rows after a revision, until their feed fails or the source is replaced.
-func (r *reaper) followSpan(span keys.Span, source int, after kv.Revision) {
+// followSpan notes the changes to some rows after a revision, until their feed fails or is not wanted, or the source is replaced.
+func (r *reaper) followSpan(span keys.Span, source int, after kv.Revision, wanted func() bool) {
 	r.Follow(span, after, func(events []kv.Event) bool {
-		return r.update(source, func(now clock.Instant) {
+		return wanted() && r.update(source, func(now clock.Instant) {
 			for i := range events {
 				r.note(&events[i].Record, now, now)
 			}

@@ -11,7 +11,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // lockFirstLease locks a row of lease 1 for good, and calls onPage before each page of a poll.
@@ -58,13 +57,30 @@ func TestALeaseGrantedBetweenSlowPollsEndsInTime(t *testing.T) {
 }
 
 func TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow(t *testing.T) {
-	if knownbug.Fails(t, "bug-expiry-stalls.md", `outlived its lease`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		if keysLeftBySlowPolls(t, (positionOf(1)+1).id(), 9*time.Second, 6*time.Second) > 0 {
 			t.Error("a key has outlived its lease by 3 s")
 		}
+	})
+}
+
+// The locked lease has 3,000 others close by, so it takes several cuts to leave it alone in its part.
+func TestALeaseAmidManyBesideALockedOneEndsInTimeThoughPollsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t)
+		grants := []kv.Op{Lease{1, 1000}.create()}
+		for i := range position(3000) {
+			grants = append(grants, Lease{(positionOf(1) - 3001 + 2*i).id(), 1000}.create())
+		}
+		s.must(doAll(s, grants))
+		s.lockFirstLease(func(keys.Span) { time.Sleep(5 * time.Second) })
+		var reaping sync.WaitGroup
+		defer reaping.Wait()
+		reaping.Go(func() { s.reap(20 * time.Second) })
+		time.Sleep(12 * time.Second)
+		s.grant(Lease{(positionOf(1) + 2).id(), 3}, "key")
+		time.Sleep(6 * time.Second)
+		s.expect(keys.Clients, 0)
 	})
 }
 

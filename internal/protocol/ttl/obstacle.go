@@ -1,10 +1,7 @@
 package ttl
 
 import (
-	"encoding/binary"
 	"errors"
-	"math"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +14,7 @@ import (
 // has it. Meanwhile a reaper polls its span with reads that pass such rows. Those may miss a write, as a late feed does.
 // That is safe, since each step of a lease's end compares the rows that it rests on.
 //
-// Polls of many leases are slow, and so are far apart. The reaper then also follows its span in many parts, each with a feed of
-// its own, of which an obstacle stops only one.
+// Polls of many leases are slow, and so are far apart. The reaper then also follows its span in many parts (see parts.go).
 const (
 	// probeEvery is how often a reaper looks for such a row, since its feed only falls silent.
 	probeEvery = time.Second
@@ -26,8 +22,6 @@ const (
 	leastRest, restRatio = 500 * time.Millisecond, 3
 	// pollRows is the size of a poll's pages. With small ones, nearly all its time is round trips.
 	pollRows = 16 * pageRows
-	// feedParts is how many those parts are.
-	feedParts = 64
 )
 
 // IsObstacle reports whether an error comes of single keys, so that a transaction without them would succeed.
@@ -54,7 +48,7 @@ func (r *reaper) probe() {
 }
 
 func (r *reaper) meetsObstacle() bool {
-	err := r.touch(r)
+	err := touch(r, r.span)
 	if errors.Is(err, kv.ErrInDoubt) {
 		r.keeper.outages.noteDoubt(r.Now())
 	}
@@ -67,8 +61,8 @@ func (r *reaper) mayHaveBeenInDoubt(w *watched, now clock.Instant) bool {
 	return w.timer < r.Membership().Rebuilt && r.keeper.outages.doubtedLately(now)
 }
 
-func (r *reaper) touch(s Store) error {
-	_, err := s.Do(&kv.Txn{If: []kv.Compare{absent(r.span)}})
+func touch(s Store, span keys.Span) error {
+	_, err := s.Do(&kv.Txn{If: []kv.Compare{absent(span)}})
 	return err
 }
 
@@ -76,50 +70,22 @@ func (r *reaper) touch(s Store) error {
 // clearly overtaken the probe, since polls would not help a group that is down or overloaded.
 func (r *reaper) pollUntil(over *atomic.Bool) {
 	lasts := func(d time.Duration) bool { return r.rest(d) && !over.Load() }
-	for overtaken := false; lasts(leastRest); overtaken = r.touch(passing{r}) == nil {
+	for overtaken := false; lasts(leastRest); overtaken = touch(passing{r}, r.span) == nil {
 		if !overtaken {
 			continue
 		}
-		source, followed := r.newSource(), new([feedParts]atomic.Bool)
+		source := r.newSource()
+		parts := newParts(r, source)
 		for more := true; more; {
 			began := r.Now()
 			rev, err := r.load(passing{r}, source, kv.Query{Limit: pollRows}) // after a failure, the next may succeed
 			rest := restRatio * r.Now().Sub(began)
 			if err == nil && rest > leastRest {
-				r.followParts(followed, source, rev)
+				parts.follow(parts.all, rev)
 			}
 			more = lasts(max(leastRest, rest))
 		}
 		r.follow()
 		return
 	}
-}
-
-// followParts starts a feed after a revision for each part of the span that has none.
-func (r *reaper) followParts(followed *[feedParts]atomic.Bool, source int, after kv.Revision) {
-	first, last := positionAt(r.span.Start), positionAt(r.span.End)
-	part := keys.Span{End: r.span.Start}
-	for i := range followed {
-		part = keys.Span{Start: part.End, End: max(part.End, (first + (last-first)/feedParts*position(i+1)).in(leaseTable))}
-		if i == feedParts-1 {
-			part.End = r.span.End
-		}
-		if span := part.Intersect(r.span); !span.Empty() && !followed[i].Swap(true) {
-			r.Go(func() {
-				defer followed[i].Store(false)
-				r.followSpan(span, source, after)
-			})
-		}
-	}
-}
-
-// positionAt returns the position at which a span of leaseTable starts or ends.
-func positionAt(bound string) position {
-	rest, inTable := strings.CutPrefix(bound, leaseTable)
-	if !inTable {
-		return math.MaxUint64
-	}
-	var bytes [8]byte
-	copy(bytes[:], rest)
-	return position(binary.BigEndian.Uint64(bytes[:]))
 }
