@@ -84,11 +84,6 @@ func (w *writePath) admitLast(req *Request) bool {
 
 func (w *writePath) mayDefer(req *Request) bool {
 	prepare, ok := req.command().(*group.Prepare)
-	if ok && prepare.Home == nil && w.node.Clock.Now() < w.sharingUntil && req.Footprint.All.Bounds().End == prepare.Everywhere.Bounds().End {
-		if w.offerShares(req); len(req.Shares) < len(req.Footprint.All) {
-			return true
-		}
-	}
 	if !ok || len(w.atBound) == 0 || prepare.Home != nil {
 		return false
 	}
