@@ -1,6 +1,6 @@
 # Waits for locks add up along chains of transactions
 
-**Open for transactions that compare or delete their keys.** Requests for contended keys can be over 2 s late whenever commits take two or three times as long as usual.
+**Fixed for chains, and open for queues.** Transactions that compare or delete a hot key can still be over 2 s late whenever commits take two or three times as long as usual.
 
 **Who found it.** `shapeshift chaos`, in [every hour](hour-of-chaos.md) that was run on six or eight cores.
 
@@ -36,7 +36,33 @@ A leader whose keys are wanted asks a transaction's other groups for their recor
 most are done in a tenth of that. So beyond about 200 contended transactions a second it stopped asking, and each took its lock in turn, for a whole round trip. A model found this by reading, while it was fixing [the sold-out counter](bug-sold-out-counter.md).
 A query is now forgotten once its transaction has left the group, and there is room for 16,384. The end of `serve/testdata/last` shows it.
 
+## A transaction waits long only in the order of its keys
+
+That left transactions that cannot share. The test of those has no key with more than two writers. Each transaction waits for the one before, so the delay grew with every one until they were refused.
+
+| tried | the chain's slowest, with the link cut | why |
+| --- | --- | --- |
+| nothing | 2.8 s, and refusals | |
+| Refuse any first attempt that is behind an old lock while its own is wanted | 2.8 s, and refusals | All were refused, and their second attempts made the same chain. |
+| Once a writer has waited for 0.5 s, defer each transaction's highest prepare until it is the last. The commit is "serve: defer a transaction's highest prepare while its group is pressed". | 1.2 s | It needs no abort. But every other lock lasts a hop longer. Reverted. |
+| **Refuse such an attempt only if the lock that it holds is on a higher key** | 1.4 s | Every second one gives way, and the rest commit together. |
+
+The last is `serve/yield.go`. Long waits now lead only to higher groups, so a chain is no longer than the groups are many. It also ends a chain that needs no fault: with a transaction every 60 ms, the slowest took 2.8 s, and now 1.6 s.
+
+It must not make hot keys worse, since the one that yields is itself late. This is `failing-400` again, with the 90 ms, and about 7,200 requests in each seed:
+
+| | seeds | 1 s | 1.5 s | 2 s | failed |
+| --- | --- | --- | --- | --- | --- |
+| no yielding | 1 to 4 | 241 | 17 | 0 | 0 |
+| deferring instead | the same | 402 | 74 | 24 | 6 |
+| no yielding | 1 to 12, and 101 to 124 | 2,188 | 259 | 21 | 0 |
+| yield after 1 s, behind any lock | the same | 2,046 | 261 | 30 | 3 |
+| after 0.5 s, behind a lock that old, and only in a transaction's first 1.25 s | the same | 2,094 | 270 | 40 | 5 |
+| **the same after 0.75 s** | the same | 2,253 | 270 | 27 | 1 |
+
+So it gains nothing there, and may cost a little. Those requests wait in queues for keys that are always locked, and no order of waiting gives such a key more time.
+
 ## Tests
 
-**Chains.** No key in them has more than two writers, and the slowest transaction takes 0.21 s with no fault. With the link between the two leaders cut it took 2.8 s, and takes 0.84 s in
-`sim.TestWaitsForLocksDoNotAddUpWhileALinkIsCut`. `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut` sends writes that cannot share, and is expected to fail.
+`TestWaitsForLocksDoNotAddUpWhileALinkIsCut` took 2.8 s before overwrites shared, and takes 0.84 s. `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut`, `TestWaitsForExclusiveLocksDoNotAddUpInAFastChain` and `serve/testdata/yield`
+show the yielding. `TestHotKeysHoldNobodyUpThoughCommitsAreSlow` is marked.

@@ -36,3 +36,6 @@ Of 40 scripts for earlier bugs, 36 passed on f1e43bf4. The other four stop becau
 - **Gets below an acknowledged `Compact` were twice answered,** with the right values. The checker's rule against that was wrong, and was removed: [the manual](../docs/etcd.md#compaction) lets a lagging replica answer.
 - **Some writes once took 13 s.** That was among 400 comparing clients and bursts of 1,500 puts under one lease, with faults, and with a second cluster on the same cores for part of the run. Their times and outcomes were not recorded.
   Four more runs did record them. In their 35 faults the slowest took 6.4 s, and those over 5 s met a pause or a restart, but for one burst of puts that raced with a revocation and took 5.3 s.
+  A later model recorded each request's node, in two runs of 30 s with such clients on five regions, while one node was paused twice and killed once, for 6 s each time. At the other four nodes the slowest write took 2.9 and 3.0 s.
+  At that node it took 10.8 and 16.0 s. The 16 s began while the node was down, so the Go client kept the request until it had reconnected, and it ended just after the next pause. The store's 8 s start only when a request arrives.
+  That would explain the 13 s, though their own record is gone.

@@ -49,13 +49,18 @@ func newTally() *tally {
 }
 
 // gather starts a cluster with a group or two for each shelf, under random protocols and leaders.
-func gather(seed uint64) *crowd {
+func gather(seed uint64) *crowd { return gatherApart(seed, 0) }
+
+// gatherApart adds to the round trip between each two regions.
+func gatherApart(seed uint64, further time.Duration) *crowd {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), counts: make(map[string]int)}
 	s := &scenario{sites: []int{1, 1, 1, 1, 1}, keys: shelves * shelfSize, sturdy: true, segmentBytes: 48 << 10}
 	for _, row := range fiveRegions {
 		row = slices.Clone(row)
 		for i := range row {
-			row[i] *= time.Millisecond
+			if row[i] != 0 {
+				row[i] = row[i]*time.Millisecond + further
+			}
 		}
 		s.rtt = append(s.rtt, row)
 	}

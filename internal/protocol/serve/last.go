@@ -90,8 +90,7 @@ func (w *writePath) mayDefer(req *Request) bool {
 	if !slices.ContainsFunc(req.Footprint.Writes, func(key keys.Span) bool { return w.atBound[key.Start] != nil }) {
 		return false
 	}
-	awaited := slices.ContainsFunc(w.about(req.Txn), func(other *Request) bool { return other.command() == nil })
-	return !awaited || req.Footprint.All.Bounds().End == prepare.Everywhere.Bounds().End
+	return !w.awaited(req) || hasHighestKey(req, prepare)
 }
 
 // resumeDeferred starts a transaction's prepare again, if that has been deferred.

@@ -148,7 +148,7 @@ func (w *writePath) awaitRecord(req *Request) {
 	case w.replica.Leads():
 		w.index(req)
 		w.refuseIfLost(req)
-		w.resumeDeferred(req.Txn)
+		w.resumeAwaited(req.Txn)
 	default:
 		w.forwardToLeader(req)
 	}

@@ -154,8 +154,13 @@ func (w *writePath) acquire(req *Request) bool {
 	switch decision.Result {
 	case locktable.Wait:
 		req.retryBy(decision.RetryAt)
-		if prepare, ok := req.command().(*group.Prepare); ok { // if it turns out to be the last, it needs no lock
-			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere)
+		if prepare, ok := req.command().(*group.Prepare); ok {
+			w.resolveEarly(req.Txn, req.Footprint.All, prepare.Everywhere) // if it turns out to be the last, it needs no lock
+			if w.yields(req, prepare) {
+				w.locks.Remove(&req.Waiter)
+				w.locks.Touch(req.Footprint.All) // others may have been waiting behind it
+				w.refuse(req)
+			}
 		}
 	case locktable.Stuck, locktable.Overdue:
 		w.refuse(req)
