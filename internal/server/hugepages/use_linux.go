@@ -3,6 +3,7 @@ package hugepages
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -21,12 +22,21 @@ const (
 
 // Use applies to the program, and to the next bytes by which the heap grows. Call it once, before the heap has.
 func Use(bytes int) {
-	// Go has no setting for this, but it keeps for reuse the addresses that one large allocation maps,
-	// and fills them from the lowest.
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, bytes))))
+	start := reserve(bytes)
 	debug.FreeOSMemory()
 	go useForProgram()
 	go follow(start, uintptr(bytes))
+}
+
+// reserve returns where the heap's next bytes will lie. Go has no call for that, but it keeps for reuse the addresses that one
+// large allocation maps, and fills them from the lowest.
+//
+// The allocation must be one that Go does not clear. It clears all of a slice if any page of that has been used before.
+func reserve(bytes int) uintptr {
+	var room strings.Builder
+	room.Grow(bytes)
+	room.WriteByte(0)
+	return uintptr(unsafe.Pointer(unsafe.StringData(room.String())))
 }
 
 func follow(start, bytes uintptr) {
