@@ -47,6 +47,14 @@ func (p *Pool[R]) Expect(entries ...*replica.Entry) {
 	eachKey(entries, func(e *replica.Entry, key string) { e.Places = p.Store.Expect(key) })
 }
 
+// Preload is Expect for the entries that a node finds in its log as it boots. It returns once their keys are cached.
+func (p *Pool[R]) Preload(entries []*replica.Entry) error {
+	return p.Store.Preload(func(yield func(string) bool) {
+		more := true
+		eachKey(entries, func(_ *replica.Entry, key string) { more = more && yield(key) })
+	})
+}
+
 func eachKey(entries []*replica.Entry, visit func(*replica.Entry, string)) {
 	for _, e := range entries {
 		if _, resolves := e.Command.(*group.Resolve); resolves {

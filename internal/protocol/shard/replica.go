@@ -126,12 +126,17 @@ func (sh *Shard) Reopen(recall func(kv.Revision)) error {
 	}
 	// In key order, each is appended to the set and the directory, and moves no others.
 	slices.SortStableFunc(saved, func(a, b *group.State) int { return strings.Compare(a.Span.Start, b.Span.Start) })
+	var unapplied []*replica.Entry
 	for _, state := range saved {
 		rep, err := sh.open(state, 0, sh.boot.NewCheck())
 		if err != nil {
 			return err
 		}
 		recall(rep.replica.NewestStamp())
+		unapplied = append(unapplied, rep.replica.Tail().Entries()...)
+	}
+	if err := sh.reads.Preload(unapplied); err != nil {
+		return err
 	}
 	for sh.replicas.resume() {
 		if _, err := sh.flushScheduled(); err != nil {
