@@ -31,6 +31,9 @@ Taking out the timer left one wait with no end. A model testing the fix gave a n
 
 ## Beside an old leader
 
-**Open.** A model testing this fix found that it does nothing while a group's leader runs v0.3.0, which does not say who is behind. With 100 MB to catch up, an upgraded node was ready in 0.6 s, and the next stop stalled writes for 9.8 s.
+**Fixed.** A model testing this fix found that it did nothing while a group's leader runs v0.3.0, which does not say who is behind. With 100 MB to catch up, an upgraded node was ready in 0.6 s, and the next stop stalled writes for 9.8 s.
 
-The follower cannot tell by itself. A heartbeat's commit index is capped at what it has, and an idle group sends nothing, so silence means either that it is up to date or that the leader has yet to begin. Waiting for every leader to be new would stop the upgrade at its first node.
+We first thought that the follower could not tell by itself. A heartbeat's commit index is capped at what it has, and an idle group sends nothing. Waiting for every leader to be new would stop the upgrade at its first node.
+
+But a follower can ask for its leader's notice, which says how far the log is stable, and v0.3.0 answers that. So until the upgrade is finalized, a voter also waits until it has applied all that a notice called stable, within a second of that notice. Learners are left out, since the next stop does not need them.
+The test is `TestAVoterJudgesForItselfWhetherItHasCaughtUpBeforeAnUpgradeIsFinalized`. It costs a message for each voter that is still behind, each time that the node looks.

@@ -64,7 +64,10 @@ func (h *Host) resumeIfVouched() {
 func (h *Host) DiskTrusted() bool { return h.shard.DiskTrusted() }
 
 // Uncounted looks at every replica.
-func (h *Host) Uncounted() Uncounted { return h.shard.Uncounted() }
+func (h *Host) Uncounted() Uncounted {
+	defer h.drainShard()
+	return h.shard.Uncounted()
+}
 
 // ExcuseEmpty tells the host that a member's machine is running without a usable disk. That may only be unmounted, so
 // the member is excused only from the rollback checks that are sound without it, and only until it is heard from.

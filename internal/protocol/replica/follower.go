@@ -27,6 +27,8 @@ type follower struct {
 
 	redirect   plan.Nodes // where a leader last told this replica to send reads, for being far behind
 	redirectAt clock.Instant
+
+	arrival arrival
 }
 
 // tick campaigns if the leader has failed, and asks it for news that is overdue. It returns the time to the next tick.
@@ -95,6 +97,7 @@ func (f *follower) receiveNotice(from plan.NodeID, n *wire.Notice) {
 		if n.Redirect != nil {
 			f.redirect, f.redirectAt = n.Redirect.Readers.With(from), f.node.Clock.Now()
 		}
+		f.arrival.note(f.state.Applied.Index, n.Stable, f.node.Clock.Now())
 		f.log.Trim(min(n.Keep, f.state.Applied.Index))
 	} else if from == f.election.Leader() {
 		f.forgetLeader()

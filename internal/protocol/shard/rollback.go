@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/base/version"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/replica/rollback"
@@ -84,6 +85,7 @@ type Uncounted struct {
 
 // Uncounted looks at every replica.
 func (sh *Shard) Uncounted() (u Uncounted) {
+	u.Groups = sh.catchingUp()
 	if sh.boot.Trusted() {
 		return u
 	}
@@ -107,6 +109,23 @@ func (sh *Shard) Uncounted() (u Uncounted) {
 		}
 	}
 	return u
+}
+
+// catchingUp counts the voters that have yet to catch up, while some leaders may be too old to say so. It leaves out the groups
+// that are stuck, which a census finds.
+func (sh *Shard) catchingUp() (groups int) {
+	if sh.view.Peers.Membership().Active(version.Release4) {
+		return 0
+	}
+	for _, rep := range slices.Clone(sh.replicas.All()) {
+		votes := rep.inService() && rep.state().Plan.Votes(sh.view.Self) && !rep.replica.UncheckedVoter()
+		if votes && !rep.replica.HasCaughtUp() && !rep.blocker().Kind.Stuck() {
+			groups++
+			rep.replica.AskLeader()
+			rep.drain()
+		}
+	}
+	return groups
 }
 
 func (sh *Shard) votedKeys() keys.Set {
