@@ -72,8 +72,8 @@ The cores were taken by real-time processes, 6 ms at a time. That node led only 
       18:17:28.910 newark-7 "refused work because of overload" reason=overload count=16331
 
 - **The verdict on a slow machine comes and goes.** As those lines show, that node called itself healthy in the midst of it. The one that lost two thirds of its cores was degraded after 18 s, for 4 s, and then again for 10.
-- **A killed node takes 7 to 11 s to open its store** at the night's rate, before it begins to catch up. That alone misses the first aim.
+- **A killed node takes 7 to 11 s to open its store** at the night's rate, before it begins to catch up. That alone misses the first aim. It has [since been fixed](bug-slow-restart.md).
 - **A node that is away for 32 s is rebuilt on its neighbours.** Leaders chose new nodes for 14 of its replicas as `lost`. Rotterdam's nodes were sent 7 GB of snapshots in the next two minutes, nearly all to those neighbours, and five snapshots were abandoned in the whole run. The night took 126 ms meanwhile. [Since fixed](bug-repair-outlives-return.md).
-- **A rolling restart holds requests for up to 4.1 s** in the restarted node's own site, mostly just after it starts. Other sites' slowest were over 2 s in four of the 149 seconds. It also moved 7.7 GB. Neither was traced.
+- **A rolling restart holds requests for up to 4.1 s** in the restarted node's own site, mostly just after it starts. Other sites' slowest were over 2 s in four of the 149 seconds. It also moved 7.7 GB. Neither was traced, and [a later build](bug-slow-restart.md) held none for 2 s on one machine.
 - **A site that is cut off can stop reading from its clients.** Of Rotterdam's failures, 274,684 were "not sent: the node is behind with its reading", and only 8,840 "no leader". So clients that could go to another site are not told to. They failed for about 6 s after the healing.
 - **The first 20 s of a day can be slow.** At twice the rate one site's mean was 574 ms in the twelfth second, which is partly why that day took 24 ms against the older build's 16. Its hosts also withheld more. Whether [dealing the writes](dealing-writes.md) is the cause was not traced.

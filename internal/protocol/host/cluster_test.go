@@ -43,6 +43,7 @@ type cluster struct {
 	threads int // of each host, if several
 	// measured gives the stores the caches and memtables of a real node, and keeps no record of entries.
 	measured bool
+	cached   bool   // gives them those, and no more
 	packet   []byte // the last one sent
 	// duringForce, if set, runs while a node's store is being flushed for the last step of a recovery.
 	duringForce func(*node)
@@ -194,7 +195,7 @@ func (n *node) delayTasks(d time.Duration) {
 
 func (n *node) boot(founds bool) {
 	var err error
-	n.store, err = mvcc.Open("store", mvcc.Options{FS: n.disk, Small: !n.measured, Logger: slog.New(slog.DiscardHandler)})
+	n.store, err = mvcc.Open("store", mvcc.Options{FS: n.disk, Small: !n.measured && !n.cached, Logger: slog.New(slog.DiscardHandler)})
 	n.must(err)
 	if founds {
 		n.must(host.Found(n.store, n.id))
