@@ -36,7 +36,7 @@ The whole night was run on 15 nodes and 32 quiet cores, alternately. After 35 s 
 Only the last pair had like logs and like hosts. Where the kill falls between two checkpoints is chance.
 
 **A rolling restart.** With the fix, none of 21 restarts held a request for 1.8 s or failed one. Without it, one of 17 did, on the busiest host. Nothing is replayed after a graceful stop, so only the second cause can have mattered there, and we have not shown that it was what the fifteen machines met. These runs also had under 90 s of history.
-Most of the bytes that were sent as snapshots meanwhile were for [evening out a site's writes](dealing-writes.md), and not for the restarted node.
+Most of the bytes that were sent as snapshots meanwhile were for [evening out a site's writes](dealing-writes.md), and not for the restarted node. Some were [sent twice](bug-second-snapshot.md).
 
 **Cost.** A start sorts the keys of its log, and has 16 reads of the disk under way at once.
 

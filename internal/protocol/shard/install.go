@@ -28,8 +28,8 @@ type installer struct {
 // its log. It does not wait if that is known not to reach, unless the link is thin.
 const staleOffersLast = time.Second
 
-// A deposed leader's snapshot is acknowledged only to that leader, so its successor goes on offering one. If that would
-// throw away the history, it is declined for this long, by when the successor has sent an append and had the answer.
+// A deposed leader's snapshot is acknowledged only to that leader, so its successor goes on offering one. If its log
+// will do, or that would throw away the history, it is declined for this long, by when the successor has heard.
 const newHistoryKept = 5 * time.Second
 
 // An installation is what the shard remembers of a snapshot while the store takes it.
@@ -64,14 +64,16 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 	var replaces int64
 	if rep := sh.replicas.Get(id); rep != nil {
 		logWillDo := offer.LogFrom != 0 && offer.LogFrom <= rep.state().Applied.Index+1 && s.Leader != 0
-		if (offer.Thin || logWillDo) && rep.splitAt != 0 && sh.view.Clock.Since(rep.splitAt) < staleOffersLast {
+		justSplit := rep.splitAt != 0 && sh.view.Clock.Since(rep.splitAt) < staleOffersLast
+		unheard := s.Term > rep.state().Applied.Term && sh.view.Clock.Now() < rep.keptUntil
+		needless := unheard && logWillDo && rep.inService() && rep.state().Whole()
+		if needless || justSplit && (offer.Thin || logWillDo) {
 			if terms.Wanted && logWillDo {
 				rep.replica.Acknowledge(s.Leader, s.Term, rep.state().Applied)
 				rep.drain()
 			}
 			terms.Wanted = false
 		}
-		unheard := s.Term > rep.state().Applied.Term && sh.view.Clock.Now() < rep.keptUntil
 		if unheard && rep.state().Whole() && !s.State.Whole() {
 			terms.Wanted = false
 		}
