@@ -37,3 +37,5 @@ We first thought that the follower could not tell by itself. A heartbeat's commi
 
 But a follower can ask for its leader's notice, which says how far the log is stable, and v0.3.0 answers that. So until the upgrade is finalized, a voter also waits until it has applied all that a notice called stable, within a second of that notice. Learners are left out, since the next stop does not need them.
 The test is `TestAVoterJudgesForItselfWhetherItHasCaughtUpBeforeAnUpgradeIsFinalized`. It costs a message for each voter that is still behind, each time that the node looks.
+
+On real processes, beside two nodes of v0.3.0, a node had 60 MiB to catch up at 100 Mbit/s. It had been ready in 0.4 s, and a put after the next stop was refused. It was now ready in 6.2 s, and that put took 20 ms. That was one run of each.
