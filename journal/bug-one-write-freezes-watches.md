@@ -21,6 +21,16 @@ At first a party whose queue had emptied came back last. Its scan was then alway
 The same model found two more of the kind. One deletion of 100,000 keys under those watches kept others' resumed watches silent for 27 to over 45 s; with turns it is 0.7 s.
 And 1,000 watches of one range, which filtered that deletion out, each copied it under the hub's lock, 256 at a time. Every watch of the node waited 3 to 5 s. A stream now lets go after 16,384 events, and the wait is 0.03 s.
 
-**Tests.** `TestAStreamLetsGoOfTheHubBetweenWatchesThatFilterOutALargeRevision`, `TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent` and `TestAWatchThatResumesWaitsForFewOfAnotherPartysScans`.
+**The first fix made ordinary watches slow,** as a model testing it found. Fifty watches of a million keys, with two transactions of 1,000 puts a second, ran 25 to 45 s behind, where they had been 0.3 s.
 
-**Cost.** Events beyond the allowance are read from the store, and so come later. An order to open a leg is up to 6 bytes longer. Watches of one range share a feed, which takes the turns of whoever opened it.
+| what a subscription does about changes that were put off | behind, s |
+| --- | --- |
+| scans all its keys | 25 to 45 |
+| reads only the keys that changed, from the store | 8 to 18 |
+| **takes them from one list that all share,** and goes to the store only if that has been dropped | 0.2 |
+
+With the list, the other user's slowest call in the first table's two cases took 0.38 and 0.15 s, on an overloaded machine.
+
+**Tests.** `TestChangesThatArePutOffAreLookedForOnlyAtTheirOwnKeys`, `TestAStreamLetsGoOfTheHubBetweenWatchesThatFilterOutALargeRevision`, `TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent` and `TestAWatchThatResumesWaitsForFewOfAnotherPartysScans`.
+
+**Cost.** The lists take up to half as much memory again as the backlogs. Events beyond those are read from the store, and so come later. An order to open a leg is up to 6 bytes longer. Watches of one range share a feed, which takes the turns of whoever opened it.

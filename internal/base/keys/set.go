@@ -74,8 +74,8 @@ func (s Set) Covers(span Span) bool {
 // Overlaps reports whether some key is in both sets.
 func (s Set) Overlaps(other Set) bool { return slices.ContainsFunc(other, s.Touches) }
 
-// touching returns the spans of s that overlap one, which must not be empty.
-func (s Set) touching(span Span) Set {
+// Touching returns the spans of s that overlap one, which must not be empty.
+func (s Set) Touching(span Span) Set {
 	s = s.from(span.Start)
 	return slices.Clip(s[:sort.Search(len(s), func(i int) bool { return s[i].Start >= span.End })])
 }
@@ -85,7 +85,7 @@ func (s Set) Within(span Span) Set {
 	if span.Covers(s.Bounds()) {
 		return s
 	}
-	within := s.touching(span)
+	within := s.Touching(span)
 	if len(within) == 0 || span.Empty() {
 		return nil
 	}
@@ -103,7 +103,7 @@ func (s Set) Without(other Set) Set {
 	}
 	var rest Set
 	for _, span := range s {
-		for _, hole := range other.touching(span) {
+		for _, hole := range other.Touching(span) {
 			if span.Start < hole.Start {
 				rest = append(rest, Span{span.Start, hole.Start})
 			}

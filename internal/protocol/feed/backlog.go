@@ -48,10 +48,11 @@ func (n note) size() int {
 
 // A region is some keys whose changes, from a position up to a revision, must be found by a scan.
 type region struct {
-	keys keys.Set
+	keys keys.Set // never modified; it may have more than its subscription does
 	from kv.Change
 	upTo kv.Revision
-	open bool // it grows, in place of notes
+	open bool        // it grows, in place of notes
+	list *sharedList // has all its changes, unless it is nil or gone
 }
 
 func earlier(a, b kv.Change) kv.Change {
@@ -201,15 +202,24 @@ func (b *backlog) sent(last kv.Change) {
 	b.shrink(b.regions, b.next) // it may have collapsed since the page was taken
 }
 
-// due returns the regions that begin at or below a revision, and one that covers them up to there.
+// due returns the regions that begin at or below a revision, and one without keys that covers their changes up to there.
 func (b *backlog) due(upTo kv.Revision) (parts []*region, all region) {
-	var spans []keys.Span
 	for _, r := range b.regions {
 		if r.from.Revision <= upTo {
-			parts, spans, all.upTo = append(parts, r), append(spans, r.keys...), max(all.upTo, r.upTo)
+			parts, all.upTo = append(parts, r), max(all.upTo, r.upTo)
 		}
 	}
-	return parts, region{keys: keys.NewSet(spans...), from: b.horizon(), upTo: min(all.upTo, upTo)}
+	return parts, region{from: b.horizon(), upTo: min(all.upTo, upTo)}
+}
+
+// keysOf returns those of a subscription's keys that some regions have. It may be called off the loop.
+func keysOf(parts []*region, own keys.Set) keys.Set {
+	var spans []keys.Span
+	for _, r := range parts {
+		spans = append(spans, r.keys...)
+	}
+	all := keys.NewSet(spans...)
+	return all.Without(all.Without(own))
 }
 
 // scanned takes in all the changes that some regions have before a position. A sorted file also has the changes between

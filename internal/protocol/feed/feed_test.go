@@ -108,7 +108,7 @@ func TestABacklogGivesEachChangeOnceAndInOrder(t *testing.T) {
 			} else if parts, whole := b.due(resolved); len(parts) > 0 {
 				next := earlier(kv.Change{Revision: whole.upTo + 1}, kv.Change{Revision: whole.from.Revision + 3, Key: key(10)})
 				found := slices.DeleteFunc(union(written, nil), func(c kv.Change) bool {
-					return c.Before(whole.from) || !c.Before(next) || !whole.keys.Contains(c.Key)
+					return c.Before(whole.from) || !c.Before(next) || !keysOf(parts, keys.Set{keys.Users}).Contains(c.Key)
 				})
 				meanwhile()
 				b.scanned(parts, found, next)

@@ -46,7 +46,7 @@ type read struct {
 	resolved kv.Revision // when it began
 
 	parts   []*region
-	whole   region
+	whole   region // with all the subscription's keys
 	next    kv.Change
 	changes []kv.Change // the result of a scan, or the page to fetch
 	maySort bool
@@ -84,6 +84,10 @@ func (s *Source) startRead(sub *subscription, resolved kv.Revision) bool {
 		kind = largeFetch
 	case len(r.changes) == 0:
 		r.parts, r.whole = sub.backlog.due(resolved)
+		if r.whole.keys = sub.keys; s.scanLists(r) {
+			s.conclude(r)
+			return true
+		}
 		r.sorted, r.maySort = sub.backlog.sorted, sub.behind && len(s.sorted) < maxSortedFiles
 		if kind, weight = s.allowScan(r), maxPage; kind == shortScan {
 			weight /= scansPerJob

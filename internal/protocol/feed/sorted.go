@@ -28,9 +28,9 @@ func (r *read) scan(view *mvcc.View, room int) (err error) {
 	switch {
 	case r.sorted != nil && err == nil:
 	case r.maySort:
-		page, r.sorted, err = view.SortEvents(r.whole.keys, r.whole.from, r.whole.upTo, r.previous, room)
+		page, r.sorted, err = view.SortEvents(keysOf(r.parts, r.whole.keys), r.whole.from, r.whole.upTo, r.previous, room)
 	default:
-		page.Changes, page.Next, err = view.ListChanges(r.whole.keys, r.whole.from, r.whole.upTo, room)
+		page.Changes, page.Next, err = view.ListChanges(keysOf(r.parts, r.whole.keys), r.whole.from, r.whole.upTo, room)
 	}
 	if !page.More {
 		r.sorted = nil

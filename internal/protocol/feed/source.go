@@ -64,8 +64,10 @@ type Source struct {
 
 	SourceConfig
 
-	tapping sync.Mutex
-	fanOut  fanOut
+	tapping   sync.Mutex
+	fanOut    fanOut
+	lists     []*sharedList // oldest first
+	listBytes int
 
 	sessions []*sourceSession
 	names    sessionNames
@@ -329,11 +331,11 @@ func (s *Source) examineSome(pending *turns, effort int) (left int) {
 		if sub.pending = false; sub.ended() || sub.read != nil {
 			return false
 		}
-		queued := sub.session.bytes
+		queued, regions := sub.session.bytes, len(sub.backlog.regions)
 		if s.examine(sub) {
 			s.wake(sub)
 		}
-		return sub.read != nil || !sub.ended() && sub.session.bytes > queued // a read can end at once
+		return sub.read != nil || !sub.ended() && (sub.session.bytes > queued || len(sub.backlog.regions) < regions) // a read can end at once
 	})
 }
 

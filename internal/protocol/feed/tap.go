@@ -1,75 +1,12 @@
 package feed
 
 import (
-	"slices"
-
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/mvcc"
 )
 
-// This file tells subscriptions of the changes that replicas write. That happens on the loop, in the midst of an entry, so
-// its cost must be the sum of the changes and the subscriptions, and never their product.
-//
-// A change that few subscriptions follow is always noted for each. The others share an allowance between two polls. What
-// exceeds it is put off, and the next poll begins by giving each subscription that follows any of it a region to scan.
-// Only a poll raises what a subscription may report as resolved, so none passes a change that has been put off.
-
-const (
-	fewSubscriptions = 8
-	// maxFanOut notes take about 15 ms.
-	maxFanOut = 1 << 15
-	// Giving this many subscriptions a region is about as much work as looking at one replica.
-	regionsPerEffort = 4
-)
-
-// A fanOut is what has been noted, and put off, since the last poll.
-type fanOut struct {
-	spent    int
-	unnoted  []keys.Span
-	from, to kv.Revision     // of the unnoted changes
-	found    []*subscription // room for a search
-}
-
-// mostToNote returns how many subscriptions may have a note of the next change.
-func (s *Source) mostToNote() int { return max(maxFanOut-s.fanOut.spent, fewSubscriptions) }
-
-// spend counts a search, and returns whether it has found all that it looked for.
-func (f *fanOut) spend(found []*subscription, all bool) bool {
-	if f.found = found; len(found) > fewSubscriptions {
-		f.spent += len(found)
-	}
-	return all
-}
-
-func (f *fanOut) putOff(span keys.Span, from, to kv.Revision) {
-	if len(f.unnoted) == 0 {
-		f.from, f.to = from, to
-	}
-	f.unnoted, f.from, f.to = append(f.unnoted, span), min(f.from, from), max(f.to, to)
-}
-
-// noteUnnoted ends an allowance.
-func (s *Source) noteUnnoted() {
-	f := s.fanOut
-	if f.spent == 0 && len(f.unnoted) == 0 {
-		return
-	}
-	if s.fanOut = (fanOut{}); len(f.unnoted) == 0 {
-		return
-	}
-	changed := keys.NewSet(f.unnoted...)
-	subs := s.index.overlapping(changed.Bounds())
-	for _, sub := range subs {
-		// The earliest change may be to other keys, and older than the history that this subscription needs.
-		if from := max(f.from, sub.resolved+1, sub.backlog.next.Revision); from <= f.to && slices.ContainsFunc(sub.keys, changed.Touches) {
-			sub.backlog.noteLate(sub.keys, from)
-			sub.backlog.noteLate(sub.keys, f.to)
-			s.wake(sub)
-		}
-	}
-	s.effort += len(subs) / regionsPerEffort
-}
+// This file tells subscriptions of the changes that replicas write. See fanout.go for those that very many follow.
 
 // Tap returns the store as the replicas must write to it, so that subscriptions learn of their changes.
 func (s *Source) Tap() kv.Writer { return &tap{s.Store, s} }
@@ -110,11 +47,11 @@ func (s *Source) noteKey(e kv.Event) {
 	defer s.tapping.Unlock()
 	subs, all := s.index.containing(e.Key, s.fanOut.found[:0], s.mostToNote())
 	if !s.fanOut.spend(subs, all) {
-		s.fanOut.putOff(keys.Point(e.Key), e.Modified, e.Modified)
+		s.putOffKey(e)
 		return
 	}
 	var put *kv.Event // shared by the subscriptions
-	intact := true
+	copied := false
 	for _, sub := range subs {
 		if !sub.keys.Contains(e.Key) {
 			continue
@@ -124,20 +61,34 @@ func (s *Source) noteKey(e kv.Event) {
 			continue
 		}
 		n := note{Change: e.Change()}
-		if !e.Deleted() && (!sub.previous || e.Created == e.Modified) {
-			if put == nil {
-				put = new(e)
-				put.Value = append([]byte(nil), e.Value...) // which would otherwise keep its whole entry in memory
-				intact = put.Intact()
+		if sub.isServedBy(&e) {
+			if !copied {
+				put, copied = keptCopy(e), true
 			}
-			if intact { // if not, it is read from the store, which notes the damage
-				n.put = put
-			}
+			n.put = put
 		}
 		s.edit(sub, func(b *backlog) { b.note(n, s.nodes) })
 		s.changes++
 		s.wake(sub)
 	}
+}
+
+// keptCopy returns a put with a value of its own, since the original keeps its whole entry in memory. It returns nil for a
+// deletion, and for a damaged put. That is then read from the store, which notes the damage.
+func keptCopy(e kv.Event) *kv.Event {
+	if e.Deleted() {
+		return nil
+	}
+	put := new(e)
+	if put.Value = append([]byte(nil), e.Value...); !put.Intact() {
+		return nil
+	}
+	return put
+}
+
+// isServedBy reports whether the subscription needs no more than a put as it was written.
+func (sub *subscription) isServedBy(put *kv.Event) bool {
+	return !sub.previous || put.Created == put.Modified
 }
 
 // NoteSpan tells the subscriptions that any key of a span may have changed, at the revisions from one to another. It is for
@@ -148,6 +99,7 @@ func (s *Source) NoteSpan(span keys.Span, from, to kv.Revision) {
 	subs, all := s.index.near(span, s.fanOut.found[:0], s.mostToNote())
 	if !s.fanOut.spend(subs, all) {
 		s.fanOut.putOff(span, from, to)
+		s.fanOut.list.drop()
 		return
 	}
 	for _, sub := range subs {

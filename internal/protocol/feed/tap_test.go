@@ -23,6 +23,7 @@ type crowd struct {
 	node    *envtest.Node
 	replica *idleReplica
 	subs    []*subscription
+	jobs    int
 	got     map[*subscription][]kv.Change
 }
 
@@ -65,7 +66,7 @@ func (c *crowd) step() {
 	c.replica.closed = c.node.Clock.Reading() - 1
 	c.poll()
 	tasks := c.Effects.Tasks
-	c.Effects.Tasks = nil
+	c.Effects.Tasks, c.jobs = nil, c.jobs+len(tasks)
 	for _, task := range tasks {
 		if err := task.Work(); err != nil {
 			c.t.Fatal(err)
@@ -92,8 +93,20 @@ func someKeys(from, to int) (all []string) {
 }
 
 func TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent(t *testing.T) {
+	for name, room := range map[string]int{"from the list": 24 << 20, "from the store": 1 << 16} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t)
+			c.node.Knobs.FeedBacklogBytes = room
+			if c.writeUnderManyWatches(); c.jobs > 0 != (name == "from the store") {
+				t.Errorf("the store was read by %d jobs", c.jobs)
+			}
+		})
+	}
+}
+
+func (c *crowd) writeUnderManyWatches() {
 	const watches, written = 300, 400
-	c := newCrowd(t)
+	t := c.t
 	for i := range watches {
 		c.follow(keys.Span{Start: key(i / 10), End: key(written - i/10)}, c.replica.closed)
 	}
@@ -109,7 +122,7 @@ func TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent(t *testing.
 		}
 		c.step()
 	}
-	for i := 0; i < 1000 && c.current.waiting+c.behind.waiting > 0; i++ {
+	for i := 0; i < 5000 && c.current.waiting+c.behind.waiting > 0; i++ {
 		c.step()
 	}
 	for _, sub := range c.subs {
@@ -141,5 +154,21 @@ func TestAWatchThatResumesWaitsForFewOfAnotherPartysScans(t *testing.T) {
 	}
 	if busy := slices.DeleteFunc(c.subs, func(sub *subscription) bool { return len(c.got[sub]) == written }); len(busy) < watches/2 {
 		t.Errorf("only %d of the others are still behind", len(busy))
+	}
+}
+
+func TestChangesThatArePutOffAreLookedForOnlyAtTheirOwnKeys(t *testing.T) {
+	const watches, written = 300, 200
+	c := newCrowd(t)
+	for i := range watches {
+		c.follow(keys.Span{Start: key(0), End: key(written + i)}, c.replica.closed)
+	}
+	c.write(someKeys(0, written)...)
+	c.noteUnnoted()
+	for _, sub := range c.subs {
+		parts, _ := sub.backlog.due(never.Revision)
+		if sought := keysOf(parts, sub.keys); len(sought) == 0 || slices.ContainsFunc(sought, func(s keys.Span) bool { return !s.IsPoint() }) {
+			t.Fatalf("a watch would scan %v", sought)
+		}
 	}
 }
