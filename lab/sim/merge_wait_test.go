@@ -47,3 +47,20 @@ func TestAMergeSaysWhomItWaitsFor(t *testing.T) {
 		})
 	}
 }
+
+// While a site's new replica is not ready, the controller's goal gives that site no vote, and the group waits for a better
+// one. The controller leaves a group alone while its merge is wanted, so the merge must not begin with such a goal.
+func TestAMergeLetsTheControllerMendAGoalThatHasTooFewVoters(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 2, 2, 2)
+	s.move(0, 1, 3, 5)
+	s.cutAt(2)
+	s.control()
+	_, left := s.leaderOf(keyName(0))
+	m, _ := s.leaderOf(keyName(2))
+	short := plan.Layout{Protocol: plan.Quorum, Leader: left.Replicas[0], Replicas: left.Replicas, Voters: left.Replicas[:2]}
+	s.aim(keyName(2), short)
+	outcome := errors.New("the merge has not ended")
+	m.process.merge(keyName(2), func(err error) { outcome = err })
+	s.expect(10*time.Second, func() error { return outcome })
+}

@@ -64,17 +64,16 @@ type MergeStep struct {
 
 // Request takes a leader one step towards the freeze. It is repeated for as long as the merge is wanted.
 func (m *Merger) Request(node *env.Node, groups directory.View, r MergingReplica) MergeStep {
-	span, goal, siteOf := r.State().Span, r.Goal(), node.Peers.Membership().SiteOf
-	before := KeyBefore(span.Start)
+	span, goal, members := r.State().Span, r.Goal(), node.Peers.Membership()
+	before, siteOf := KeyBefore(span.Start), members.SiteOf
 	left, known := groups.Lookup(before)
 	moved, aligned := moveOnto(goal, left.Replicas, siteOf), slices.Equal(goal.Replicas, left.Replicas)
-	site := func(id plan.NodeID) plan.Condition { return plan.Condition{Site: siteOf(id)} }
-	if members := node.Peers.Membership(); BarredNeighbour(members, span) || known && members.Bars(span, left.Replicas) {
+	if BarredNeighbour(members, span) || known && members.Bars(span, left.Replicas) {
 		return MergeStep{Locate: before} // until the policy changes, or the neighbour has come to obey it
 	}
-	if known && !aligned && !(moved.Valid() && node.Need(span).MetBy(moved.Voters, site)) {
-		// The move would leave the group short of its policy. The controller leaves a group alone while its merge
-		// is wanted, and this one needs the controller first, or news of its neighbour.
+	if known && !canReach(node, r.State(), moved, aligned) {
+		// The controller leaves a group alone while its merge is wanted, and this one needs the controller first, or
+		// news of its neighbour.
 		return MergeStep{Locate: before}
 	}
 	now := node.Clock.Now()
@@ -89,6 +88,19 @@ func (m *Merger) Request(node *env.Node, groups directory.View, r MergingReplica
 		return MergeStep{Goal: &moved}
 	}
 	return MergeStep{Freeze: m.thawedAt == 0 || now.Sub(m.thawedAt) > thawedFor}
+}
+
+// canReach reports whether a group will get to a layout once its replicas have caught up. The controller's own goal may
+// fail that, since it gives no vote to a replica that is not ready. A move must also meet the policy in full.
+func canReach(node *env.Node, state *group.State, layout plan.Layout, inPlace bool) bool {
+	members, need := node.Peers.Membership(), node.Need(state.Span)
+	standing := func(id plan.NodeID) plan.Condition {
+		return plan.Condition{Site: members.SiteOf(id), Removed: members.Removed(id)}
+	}
+	if !inPlace && !(layout.Valid() && need.MetBy(layout.Voters, standing)) {
+		return false
+	}
+	return slices.Equal(state.Plan.Voters, layout.Voters) || need.KeptBy(state.Plan.Voters, layout.Voters, standing)
 }
 
 // Wanted reports whether the merge has been requested within some time.
