@@ -115,7 +115,7 @@ func (s *service) do(ctx context.Context, q query, room int) (result kv.Result, 
 	if err != nil || s.opts.Auth.Holds(rules) {
 		return result, err
 	}
-	rest, cancel := context.WithDeadline(ctx, began.Add(knobs.DefaultTimeout)) // a wait for the rules adds nothing to the timeout
+	rest, cancel := context.WithDeadline(ctx, began.Add(knobs.DefaultTimeout)) // also in a call that has no timeout as a whole
 	defer cancel()
 	if result, err = s.recheck(rest, q, attempted{rules, result, nil}); errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		err = kv.ErrUnknown

@@ -63,7 +63,7 @@ func (s *service) writeAttaching(ctx context.Context, txn *kv.Txn) (kv.Result, e
 			}
 		case errors.Is(err, kv.ErrNoSuchLease):
 			shared := context.WithValue(ctx, pendingKey{}, nil) // anybody may finish a lease, and others wait for that
-			if ended, err := s.opts.Leases.Ended(named(shared), ids); ended || err != nil {
+			if ended, err := s.ended(shared, ids...); ended || err != nil {
 				return result, cmp.Or(err, kv.ErrNoSuchLease)
 			}
 		default:

@@ -109,9 +109,7 @@ func (g gated) RegisterService(desc *grpc.ServiceDesc, implementation any) {
 			if refusal != nil {
 				return refusal
 			}
-			s := &gatedStream{ServerStream: stream, service: g.service, rule: r}
-			defer s.endTurn()
-			return m.Handler(server, s)
+			return g.stream(r, stream, func(s grpc.ServerStream) error { return m.Handler(server, s) })
 		}
 	}
 	g.ServiceRegistrar.RegisterService(&guarded, implementation)
@@ -133,11 +131,25 @@ func (s *service) unary(r rule) grpc.UnaryServerInterceptor {
 		return response, err
 	}
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if ctx = s.opts.arrived(ctx); !r.timed {
+		if ctx = s.opts.arrived(ctx); r.patient {
 			return serve(ctx, request, handle)
 		}
 		return s.opts.inTime(ctx, time.Now(), func(ctx context.Context) (any, error) { return serve(ctx, request, handle) })
 	}
+}
+
+func (s *service) stream(r rule, stream grpc.ServerStream, handle func(grpc.ServerStream) error) (err error) {
+	serve := func(ctx context.Context) (any, error) {
+		gated := &gatedStream{ServerStream: stream, service: s, ctx: ctx, rule: r}
+		defer gated.endTurn()
+		return nil, handle(gated)
+	}
+	if r.patient {
+		_, err = serve(stream.Context())
+	} else {
+		_, err = s.opts.inTime(stream.Context(), time.Now(), serve)
+	}
+	return err
 }
 
 // A gatedStream takes each of a stream's requests through the gate. A turn lasts until the answer is ready, so that a client
@@ -145,9 +157,12 @@ func (s *service) unary(r rule) grpc.UnaryServerInterceptor {
 type gatedStream struct {
 	grpc.ServerStream
 	*service
+	ctx   context.Context
 	rule  rule
 	leave func() // is set only in a lane, whose handlers send and receive on one goroutine
 }
+
+func (s *gatedStream) Context() context.Context { return s.ctx }
 
 func (s *gatedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(request); err != nil {

@@ -27,7 +27,15 @@ type leaseService struct {
 }
 
 // leaseStore returns the store for a request's work on leases, which waits in the lines of its own connection.
-func (s *service) leaseStore(ctx context.Context) ttl.Store { return s.opts.Leases.Store(named(ctx)) }
+func (s *service) leaseStore(ctx context.Context) ttl.Store {
+	return progressingStore{s.opts.Leases.Store(named(ctx)), ctx}
+}
+
+// ended is that of the lessor. It may have to finish a revocation, so it lifts the call's timeout.
+func (s *service) ended(ctx context.Context, ids ...int64) (bool, error) {
+	liftTimeout(ctx)
+	return s.opts.Leases.Ended(named(ctx), ids)
+}
 
 // doubts returns a test for the spans to which the caller may lack a right, or nil if it has that right to every key. It fails
 // if the caller is not known.
@@ -112,7 +120,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 	if err == nil && response.TTL < 0 && mayBeLost {
 		s.opts.Memory.Detach(response).Release()
 		if err = s.opts.Leases.AwaitRepair(named(ctx), r.ID); err == nil {
-			_, err = s.opts.Leases.Ended(named(ctx), []int64{r.ID})
+			_, err = s.ended(ctx, r.ID)
 		}
 		if err != nil {
 			return nil, readError(err)
@@ -123,7 +131,7 @@ func (s *leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiv
 		return response, err
 	}
 	// It may be sealed. If it cannot be finished yet, it is still there, with no time left.
-	if ended, err := s.opts.Leases.Ended(named(ctx), []int64{r.ID}); !ended || err != nil {
+	if ended, err := s.ended(ctx, r.ID); !ended || err != nil {
 		return response, nil
 	}
 	s.opts.Memory.Detach(response).Release()
@@ -202,6 +210,7 @@ func (a *growingAnswer) add(bytes int) error {
 	if a.size > a.opts.Memory.Largest() {
 		return kv.ErrTooLarge
 	}
+	liftTimeout(a.ctx)
 	a.release()
 	a.charged = min(2*a.size, a.opts.Memory.Largest())
 	var err error

@@ -23,11 +23,11 @@ import (
 type rule struct {
 	// need returns what a request needs, or false if it is one that the handler refuses at once, whoever has sent it.
 	// It is nil for a method that is open to all, or whose handler judges each message.
-	need  func(o *Options, request any) (need, bool)
-	lane  lane
-	lists bool // its answer may be large, and is not counted by the handler
-	timed bool // it is one transaction, which is answered within the timeout
-	queue bool // its errors are those of Lock and Election
+	need    func(o *Options, request any) (need, bool)
+	lane    lane
+	lists   bool // its answer may be large, and is not counted by the handler
+	patient bool // it has no timeout, since it waits for other clients or for every node, or is a stream of many answers
+	queue   bool // its errors are those of Lock and Election
 	// note, if not nil, is shown each request before it can wait or be refused.
 	note func(ctx context.Context, o *Options, request any)
 }
@@ -52,8 +52,9 @@ const (
 
 var (
 	unchecked = rule{}
-	ofKeys    = rule{need: needOfKV, timed: true}
-	ofRoot    = rule{need: fixed(auth.AsRoot)}
+	endless   = rule{patient: true}
+	ofKeys    = rule{need: needOfKV}
+	ofRoot    = rule{need: fixed(auth.AsRoot), patient: true} // it changes the rules
 	ofAnyUser = rule{need: fixed(auth.AsNamed)}
 	ofNode    = rule{lists: true} // its handler checks the right by the last known rules, as it must work in an outage
 )
@@ -66,23 +67,23 @@ var methods = map[string]rule{
 	pb.KV_Txn_FullMethodName:         ofKeys,
 	pb.KV_Compact_FullMethodName:     {need: fixed(auth.AsRoot), lane: ofRecords},
 
-	pb.Watch_Watch_FullMethodName: unchecked,
+	pb.Watch_Watch_FullMethodName: endless,
 
 	pb.Lease_LeaseGrant_FullMethodName:      {need: from(func(*pb.LeaseGrantRequest) need { return adding(auth.AsNamed, 0) })},
 	pb.Lease_LeaseRevoke_FullMethodName:     ofAnyUser,
-	pb.Lease_LeaseKeepAlive_FullMethodName:  unchecked,
+	pb.Lease_LeaseKeepAlive_FullMethodName:  endless,
 	pb.Lease_LeaseTimeToLive_FullMethodName: ofAnyUser,
 	pb.Lease_LeaseLeases_FullMethodName:     ofAnyUser,
 
-	lockpb.Lock_Lock_FullMethodName: {queue: true, need: from(func(r *lockpb.LockRequest) need {
+	lockpb.Lock_Lock_FullMethodName: {queue: true, patient: true, need: from(func(r *lockpb.LockRequest) need {
 		return bid{name: r.Name, lease: r.Lease}.need()
 	})},
-	electionpb.Election_Campaign_FullMethodName: {queue: true, need: from(func(r *electionpb.CampaignRequest) need {
+	electionpb.Election_Campaign_FullMethodName: {queue: true, patient: true, need: from(func(r *electionpb.CampaignRequest) need {
 		return bid{name: r.Name, lease: r.Lease, value: r.Value}.need()
 	})},
 	electionpb.Election_Proclaim_FullMethodName: {queue: true, need: needOfProclaim},
 	electionpb.Election_Leader_FullMethodName:   {queue: true, need: from(needOfLeader)},
-	electionpb.Election_Observe_FullMethodName:  {queue: true, need: from(needOfLeader)},
+	electionpb.Election_Observe_FullMethodName:  {queue: true, patient: true, need: from(needOfLeader)},
 	lockpb.Lock_Unlock_FullMethodName: {queue: true, need: func(_ *Options, r any) (need, bool) {
 		return needToRelease(r.(*lockpb.UnlockRequest).Key)
 	}},
@@ -120,10 +121,10 @@ var methods = map[string]rule{
 
 	healthpb.Health_Check_FullMethodName: unchecked,
 	healthpb.Health_List_FullMethodName:  unchecked,
-	healthpb.Health_Watch_FullMethodName: unchecked,
+	healthpb.Health_Watch_FullMethodName: endless,
 
-	reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName:    {lane: ofReflection},
-	oldreflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName: {lane: ofReflection},
+	reflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName:    {lane: ofReflection, patient: true},
+	oldreflectionpb.ServerReflection_ServerReflectionInfo_FullMethodName: {lane: ofReflection, patient: true},
 }
 
 // fixed is the need of a method whose requests all need the same right, and count for nothing.

@@ -54,6 +54,7 @@ func (s *service) run(ctx context.Context, q query) (result kv.Result, allocatio
 }
 
 func (s *service) reserveAndAttempt(ctx context.Context, q query, room int) (kv.Result, *memory.Allocation, error) {
+	liftTimeout(ctx)
 	reserved, err := s.opts.Memory.Reserve(ctx, room)
 	if errors.Is(err, memory.ErrFull) {
 		s.opts.count(admission.Memory)
@@ -96,6 +97,7 @@ func (s *service) attempt(
 // reread completes the result of a write, whose records of some size have been dropped. It is too late to refuse
 // the write, so it waits for memory for as long as its client does, up to rereadWithin.
 func (s *service) reread(ctx context.Context, txn *kv.Txn, result kv.Result, again *kv.Txn, size int) (kv.Result, *memory.Allocation, error) {
+	liftTimeout(ctx)
 	ctx, cancel := context.WithTimeout(ctx, rereadWithin)
 	defer cancel()
 	again.Room = 2 * size // groups send records that a limit then cuts off
