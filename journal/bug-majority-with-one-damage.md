@@ -18,4 +18,5 @@ Its first script for a comparison passed without the fix, since a leader that ha
 **Cost.** Such a node looks up each key that it writes as leader once more, until it restarts. That was not measured. Others pay one atomic load.
 A put over damaged revisions with no sound copy used to succeed, and leave a row that could not be read. It is now refused.
 
-**What is left,** by reading. A write may be logged before its leader has met the damage, or just after a restart. Or the sound replica may pass the trial, and be cut off before it gets the entry.
+**What is left.** A write may be logged before its leader has met the damage, as in the marked `TestAWriteThatIsLoggedBeforeItsLeaderMeetsDamageStopsNoGroup`: the group is still stopped 30 s after the sound replica is back.
+By reading, the same can happen just after a restart. Or the sound replica may pass the trial, and be cut off before it gets the entry.

@@ -10,5 +10,6 @@ kept to it, however long that waited for its snapshot. The balancer then moved t
 **What it costs.** The few snapshots that were on their way to neighbours are wasted. One node now takes in all the copies, where eight shared them and passed them on.
 
 **Not changed.** Until a replacement has joined, the repair still goes to the neighbours after 20 s, within their margins.
+An empty node with another name is not preferred either. In the marked `TestALostNodesReplicasGoToAnEmptyNodeOfAnotherName`, all ten replicas go to neighbours, nine of them to one.
 
 **Test.** `TestALostNodesReplicasGoToTheNodeThatTakesItsName`. Without the fix, 19 replicas of its two stories go to neighbours.

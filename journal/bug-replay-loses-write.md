@@ -42,7 +42,7 @@ A tried write has one more look in the leader's cache for each comparison. If th
 
 ## What is left
 
-- Damage that comes between a trial and a replay still stops a group that has no sound copy, until `recover`.
+- Damage that comes between a trial and a replay still stops a group that has no sound copy, until `recover`. The marked `TestAReplayThatMeetsADamagedRowStopsNoOtherKey` shows it.
 - The system group's keys cannot be in doubt, so it has no taint. The report says that anything may be lost.
 - If a recovery takes a tainted replica in place of one that is behind, the damaged row stays, although the other may have had a sound copy.
 - Replicas that are all damaged, each in another way, are in a dispute, which needs `check --trust`.

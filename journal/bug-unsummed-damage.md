@@ -26,7 +26,7 @@ The digest has 28 bits, so it misses one damaged entry in 268 million.
 A replica drops resolves that fail it, and diverges. A recovery takes no outcome from them. That costs 5 bytes for each entry that has any.
 `TestAnOutcomeThatIsDamagedInOneReplicasLogIsNotActedOn` catches the planted bug `outcome-unchecked`.
 
-**What is left.** These still wait for the comparison of replicas.
+**What is left.** These still wait for the comparison of replicas. The marked `TestARowThatIsMissingFromOneReplicaIsNotReadAsAbsent` shows the first.
 
 | damage | why it is not covered |
 | --- | --- |

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/control/monitor"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Site C has ten nodes with 15 replicas each, on disks that are 55% used and have room for five more. One is lost.
@@ -76,6 +77,51 @@ func TestALostNodesReplicasGoToTheNodeThatTakesItsName(t *testing.T) {
 			}
 		}
 		s.expect(20*time.Second, s.settled)
+	}
+}
+
+// A node of site C is lost, and an empty one with another name starts at once. No snapshot arrives, so it stays empty.
+func TestALostNodesReplicasGoToAnEmptyNodeOfAnotherName(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-repair-skips-the-replacement.md", `is to have \d+ replicas, and had`) {
+		return
+	}
+	const first, nodes, each, lost, empty = 3, 5, 10, 4, 8
+	s := newScript(t, 1, 1, nodes+1)
+	s.move(0, 1, 2, first)
+	s.widen(nodes * each)
+	for i := range nodes * each {
+		on := plan.Nodes{1, 2, plan.NodeID(first + i%nodes)}
+		s.aim(fmt.Sprint(keyName(0), 10000+i), plan.Layout{Protocol: plan.Quorum, Leader: 1, Replicas: on, Voters: on})
+	}
+	s.sleep(10 * time.Second)
+	s.drop(snapshotOffers)
+	s.scenario.controlled = true
+	for _, m := range s.machines {
+		if s.crash(m); m.disk.id != empty {
+			s.boot(m, false)
+		}
+	}
+	s.sleep(10 * time.Second)
+	had := make(map[plan.NodeID]int)
+	for id := plan.NodeID(first); id < empty; id++ {
+		had[id] = len(s.dataReplicas(id))
+	}
+	s.crash(s.byID[lost])
+	s.boot(s.byID[empty], false)
+	s.sleep(monitor.LostAfter + 5*time.Second)
+	will := make(map[plan.NodeID]int)
+	for _, r := range s.leaders() {
+		if state := r.State(); state.ID != plan.SystemGroup {
+			for _, id := range state.Plan.Goal.Replicas {
+				will[id]++
+			}
+		}
+	}
+	for id := plan.NodeID(first); id < empty; id++ {
+		if will[id] > had[id] {
+			t.Errorf("node %d is to have %d replicas, and had %d; the empty node is to have %d", id, will[id], had[id], will[empty])
+		}
 	}
 }
 
