@@ -16,8 +16,10 @@
 
 **Cause.** Only a snapshot that replaced a replica of the same ID could use the reserve.
 
-**Fix.** So may one of any group in which the node votes, once it has no [remnant](remnants.md) of those keys to drop.
+**Fix.** So may one of up to 1 MiB, of any group in which the node votes, once it has no [remnant](remnants.md) of those keys to drop. It leaves half of the reserve.
 
-**Tests.** `TestAFullNodeTakesNoMoreOfWhatItHasMissedThanItHasRoomFor` and `TestAFullVoterTakesTheHalfOfASplitThatItHasMissed`.
+At first such a snapshot could take half of what was free, whatever its size. A model testing that fix had a node miss 80 splits of 5 MB each. It took them all, and exited for want of space.
 
-**What is left.** Five such snapshots within 2 s, with a power cut among them, once filled a disk of 800 MB. Each counts the bytes that it replaces as free. That was seen once, and not traced.
+**Tests.** `TestAFullNodeTakesNoMoreOfWhatItHasMissedThanItHasRoomFor`, `TestAFullVoterTakesTheHalfOfASplitThatItHasMissed` and `TestAFullVoterLeavesALargeHalfUntilItHasRoom`.
+
+**What is left.** A larger half waits for room, and `/readyz` rightly fails meanwhile. Five snapshots that replaced replicas within 2 s, with a power cut among them, once filled a disk of 800 MB. Each counts the bytes that it replaces as free. That was seen once, and not traced.

@@ -154,3 +154,25 @@ func TestAFullVoterTakesTheHalfOfASplitThatItHasMissed(t *testing.T) {
 		t.Errorf("node 3 has %d replicas", len(replicas))
 	}
 }
+
+func TestAFullVoterLeavesALargeHalfUntilItHasRoom(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, 1, 1, 1)
+	s.move(0, 1, 2, 3)
+	s.sleep(time.Second)
+	s.skipSplitAndLoseLeader(s.sever(3))
+	mend := s.drop(snapshotOffers, 3)
+	s.boot(s.byID[1], false)
+	s.put(2, 3, 10*bound)
+	for range 3 {
+		s.write(2, 3, 1<<20)
+		s.expect(bound, s.clients.idle)
+	}
+	s.setFree(3, nearlyFull)
+	mend()
+	if s.sleep(20 * time.Second); len(s.dataReplicas(3)) != 1 {
+		t.Fatalf("node 3 has %d replicas", len(s.dataReplicas(3)))
+	}
+	s.setFree(3, roomy)
+	s.expect(30*time.Second, s.inPlace)
+}

@@ -79,21 +79,22 @@ func (in *installer) receiveOffer(from plan.NodeID, offer *wire.Offer) {
 		}
 		replaces = rep.size.Usage().TotalBytes
 	}
-	essential := sh.replicas.Has(id) || id == plan.SystemGroup || in.lacksOwnKeys(s.State)
+	essential := sh.replicas.Has(id) || id == plan.SystemGroup || in.awaitsRemnant(s.State)
 	terms.Room = upkeep.SnapshotRoom(space, sh.view.Disk.Room(), essential, replaces)
+	if s.State.Plan.Votes(sh.view.Self) && len(sh.replicas.RemnantsIn(s.State.Span)) == 0 {
+		terms.Room = max(terms.Room, upkeep.LeastVoterRoom(space))
+	}
 	if in.receiver.Answer(s, terms) {
 		sh.output.DeclinedSnapshot = true
 	}
 }
 
-// lacksOwnKeys reports whether a snapshot has keys that the node is counted on to have, and cannot first make room for. It can
-// if it has a remnant of them, which a majority without it may let it drop.
-func (in *installer) lacksOwnKeys(s *group.State) bool {
+// awaitsRemnant reports whether a snapshot replaces some of a remnant that cannot make room for it, since the group has no
+// majority without this node.
+func (in *installer) awaitsRemnant(s *group.State) bool {
 	view := &in.shard.view
-	if len(in.shard.replicas.RemnantsIn(s.Span)) == 0 {
-		return s.Plan.Votes(view.Self)
-	}
-	return !s.Plan.Quorate(func(id plan.NodeID) bool { return id != view.Self && view.Peers.Health(id) != liveness.Down })
+	works := func(id plan.NodeID) bool { return id != view.Self && view.Peers.Health(id) != liveness.Down }
+	return len(in.shard.replicas.RemnantsIn(s.Span)) > 0 && !s.Plan.Quorate(works)
 }
 
 // clearWay hurries the replicas of other groups that have a snapshot's keys. One that has yet to apply a split may be in
