@@ -78,7 +78,19 @@ A like run of the second build failed 12,133 of 30,026. So that build may have b
 backlog from the pacer, so ticks now wait for the end of a round, as they did when a round was one iteration. In later runs on a busier machine, the load itself failed with 74f1ac49 and with the second build.
 Of two runs with the final build, one was cut short after 45 s, and one had a mean of 2.0 s and failed 61 of 7,174. Those runs cannot rank the builds.
 
-`sim.TestASwitchOfManyGroupsHoldsUpNoWriteOnSlowProcessors` is expected to fail. Slow nodes with 200 groups answer writes in 0.25 s. A pin of all the groups makes that 4.7 to 9.1 s, on four seeds.
+**A policy that switches many groups has since been mended.** It counted as a failure does, so its switches waited for no slot. In `sim.TestASwitchOfManyGroupsHoldsUpNoWriteOnSlowProcessors`, slow nodes with 200 groups answer writes in 0.25 s, and all the groups are pinned.
+
+| switches under way, on eight seeds | the slowest write, s | until the pin is in force, s |
+| --- | --- | --- |
+| all | 7.1 to 11.0 | 20 to over 34 |
+| 32, while the loop's work queues | 1.7 to 8.4 | 9 to 18 |
+| 16, likewise | 0.9 to 6.5 | 10 to 15 |
+| **16 at first, two more with each tick at which the loop keeps up, and half of those fewer when it does not** | **0.8 to 1.4** | **8.5 to 12** |
+| the same, with four more | 0.9 to 1.7 | 8.5 to 10.5 |
+| 8 at first, and two more | 0.6 to 1.1 | 9.5 to 11 |
+
+A limit that waits for the queue comes too late, since a node begins all 200 before its loop has reported one. The window opens fully in 1.4 s, which a wide pin may lose. A node whose work always queues switches some 25 groups a second for a policy.
+Switches that are made for latency still have their 128 slots, and the real collapse above was not run again.
 
 ## Smaller savings
 

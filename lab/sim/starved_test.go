@@ -17,9 +17,6 @@ import (
 // Slow processors stand in for more groups, as in TestElectionsTakeNoLongerThanTheirWork.
 func TestASwitchOfManyGroupsHoldsUpNoWriteOnSlowProcessors(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "many-groups.md", `during the switch a write took`) {
-		return
-	}
 	const groups = 200
 	s := withEmptyGroups(t, *firstFlag, groups, 1, 1, 1)
 	s.sleep(5 * time.Second)

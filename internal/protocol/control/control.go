@@ -322,6 +322,7 @@ func (c *Controller) Tick() {
 	c.nextTick = max(c.nextTick, now.Add(-every/2)).Add(every)
 	c.shared.resizing.searches = searchesPerTick
 	c.shared.switches.freeSlots(now)
+	c.shared.switches.adjustWindow(c.View().Behind())
 	for replicas := c.advance(); missed > 0 && replicas < mostMadeUp; missed-- {
 		replicas += c.advance()
 	}

@@ -95,8 +95,10 @@ func (p *planner) due() bool {
 		return true
 	case since < p.minInterval():
 		return false
-	case p.version != view.Version: // what a failure calls for does not wait for a slot
+	case p.version < view.Pressing: // what a failure calls for does not wait for a slot
 		return true
+	case p.version != view.Version:
+		return p.node.switches.windowOpen()
 	case p.node.switches.full():
 		return false
 	case p.busy || p.epoch != p.replica.Epoch() || len(p.placer.Moves()) > 0:

@@ -29,12 +29,16 @@ const (
 	// A node has switchSlots switches under way at most. Thousands at once would fill its loop, and delay the very
 	// keys that they are for. One that takes longer than slotTime is not waiting for the loop, and gives up its slot.
 	switchSlots, slotTime = 128, 2 * time.Second
+	// A policy may ask every group to switch, and a loop's queue shows that too late. So a node begins with a window of
+	// firstWindow such switches, and widens it by windowStep with each tick at which its loop keeps up.
+	firstWindow, windowStep = 16, 2
 )
 
 // A switchLog is the switches that a node has under way as leader, and those that it has seen through.
 type switchLog struct {
 	done       []*advice.Switch // oldest first
 	slots      []slot
+	widened    int // the window, beyond firstWindow
 	stallTrips float64
 }
 
@@ -46,6 +50,21 @@ type slot struct {
 func newSwitchLog() switchLog { return switchLog{stallTrips: firstStallTrips} }
 
 func (l *switchLog) full() bool { return len(l.slots) >= switchSlots }
+
+// windowOpen reports whether a policy may have another switch begin. A window as wide as the slots is no limit.
+func (l *switchLog) windowOpen() bool {
+	return len(l.slots) < firstWindow+l.widened || firstWindow+l.widened >= switchSlots
+}
+
+// adjustWindow must be called at each tick.
+func (l *switchLog) adjustWindow(behind bool) {
+	switch {
+	case behind || len(l.slots) == 0:
+		l.widened /= 2
+	case !l.windowOpen():
+		l.widened += windowStep
+	}
+}
 
 // freeSlots frees those of the switches that are over.
 func (l *switchLog) freeSlots(now clock.Instant) {

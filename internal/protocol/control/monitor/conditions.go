@@ -58,7 +58,7 @@ func (m *Monitor) UpdateConditions(linked plan.Nodes) {
 		}
 		m.updateOutage(node, linked)
 		if c.of(node) != before {
-			m.Version++
+			m.press()
 		}
 	}
 	maps.DeleteFunc(c.outages, func(_ plan.NodeID, o *outage) bool {

@@ -63,13 +63,23 @@ func New(config Config) *Monitor {
 
 // SetMembership brings in new members and policies. It renumbers the sites if their list has changed.
 func (m *Monitor) SetMembership(members *membership.View) {
+	alike := func(a, b membership.Member) bool { return a.ID == b.ID && a.Standing == b.Standing }
+	sameNodes := m.Membership != nil && slices.EqualFunc(m.Membership.Members, members.Members, alike)
 	m.Membership, m.Places = members, place.NewMap(members)
 	if !slices.Equal(m.Places.Sites, m.gauge.World.Names) {
 		m.gauge.SetSites(m.Places.Sites)
 	}
 	m.Home, m.World = m.Places.Site(m.Self), m.gauge.World
-	m.Version++
+	if m.Version++; !sameNodes {
+		m.Pressing = m.Version
+	}
 	invariant.Check(slices.Equal(m.World.Names, m.Places.Sites), "the model and placement number the sites alike")
+}
+
+// press has every group evaluated again, without waiting for a turn.
+func (m *Monitor) press() {
+	m.Version++
+	m.Pressing = m.Version
 }
 
 // Meter returns the meter in which the node records its sync latency and the load of its loop.
@@ -157,7 +167,7 @@ func (m *Monitor) UpdateWorld() {
 		}
 		link.In.Pace = m.way.Pace(m.Clock.Now(), name, link.In)
 		if link.In.Known() != old.In.Known() || link.Out.Known() != old.Out.Known() {
-			m.Version++
+			m.press()
 		}
 		if m.World.Links[site] = link; link.In.Known() || link.Out.Known() {
 			m.limitedAt[name] = m.Clock.Now()

@@ -24,6 +24,8 @@ type View struct {
 	World      *model.World // its sites are numbered as in Places
 	// Version rises with each event after which every group's layout must be evaluated again.
 	Version uint64
+	// Pressing is the last Version that came of more than a change of the policies.
+	Pressing uint64
 	// DistancesOnly says that queues, link capacities and CPU load are to be ignored when choosing plans.
 	DistancesOnly bool
 
