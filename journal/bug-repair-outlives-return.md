@@ -8,6 +8,9 @@ At night most groups have three voters in five sites, and a vote leaves a node t
 **The fix.** The repair begins when it did. But the lost replica stays in the plan, with no role, until its replacement has caught up, or the log can no longer bring it up to date.
 If its node has been back for 2 s by then, the leader keeps the replica that needs no snapshot, and drops the other (`place.mayReturn`).
 
+**A gap in the first fix.** A model testing it found that a node which was degraded as it returned lost its replicas all the same. Such a node counts as down again, and no longer as lost, as it does to a new leader. A replica is now kept in either state.
+A replacement that needs a snapshot also yields if the goal has given it a role already.
+
 **What it costs.** The log is kept for the lost node during the repair too, within [the same limits](log-archive.md). What was sent of an abandoned snapshot is wasted. Replicas that were rebuilt before the return stay on the neighbours, until the balancer moves some back.
 
 **Not chosen.** Waiting longer than 20 s for a node with much data would leave its site without a replica for longer than is promised.

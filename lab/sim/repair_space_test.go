@@ -80,10 +80,11 @@ func TestALostNodesReplicasGoToTheNodeThatTakesItsName(t *testing.T) {
 }
 
 // A node of site D, which has only learners, is down for so long that their repair begins. No snapshot has arrived when it
-// returns, or else it stays away.
+// returns, or else it stays away. To a leader that has taken over meanwhile it is only down, and not yet lost.
 func TestARepairYieldsToTheNodesReturn(t *testing.T) {
 	t.Parallel()
-	for _, returns := range []bool{true, false} {
+	for _, story := range []struct{ returns, newLeader bool }{{true, false}, {true, true}, {false, false}} {
+		returns := story.returns
 		const first, nodes, groups = 4, 3, 12
 		s := startScript(t, newWorld(1, nil), []int{1, 1, 1, nodes}, func(from, to int) time.Duration {
 			return time.Duration(1+max(from, to)) * 20 * time.Millisecond
@@ -117,6 +118,10 @@ func TestARepairYieldsToTheNodesReturn(t *testing.T) {
 		s.sleep(monitor.LostAfter + 2*time.Second)
 		if _, others := homes(); others != len(had) || others == 0 {
 			t.Fatalf("the repair of %d of %d replicas has begun", others, len(had))
+		}
+		if story.newLeader {
+			s.crash(s.byID[1])
+			s.boot(s.byID[1], false)
 		}
 		s.sleep(10 * time.Second)
 		if returns {

@@ -218,7 +218,10 @@ func (a *arrangement) fillSite(site, wanted int) {
 			staying = append(staying, node)
 		}
 	}
-	staying = staying[:min(len(staying), wanted)]
+	if len(staying) > wanted { // a lost node may count as only down again, as it returns or to a new leader
+		leaving = append(leaving, slices.DeleteFunc(slices.Clone(staying[wanted:]), func(node plan.NodeID) bool { return !a.mayReturn(node) })...)
+		staying = staying[:wanted]
+	}
 	if next := a.successor(site, slices.Concat(staying, leaving)); next != 0 {
 		if wanted == 1 && len(staying) == 1 && a.unfilled(staying[0]) {
 			staying = nil // a neighbour was chosen before the successor had joined
@@ -260,11 +263,11 @@ func (a *arrangement) fillSite(site, wanted int) {
 	}
 }
 
-// mayReturn reports whether a lost replica could still catch up from the log. It then stays, with no role, until the one that
+// mayReturn reports whether a replica that is down could still catch up from the log. It then stays, with no role, until the one that
 // replaces it has caught up. If its node is back by then, byMerit prefers it, and the repair is given up.
 func (a *arrangement) mayReturn(node plan.NodeID) bool {
 	g := a.group
-	return a.Active(node) && g.Condition(node) == Lost && !g.empty(node) && !g.Moves.leaves(node) && (g.Roomless == nil || !g.Roomless(node))
+	return a.Active(node) && g.Condition(node) >= Down && !g.empty(node) && !g.Moves.leaves(node) && (g.Roomless == nil || !g.Roomless(node))
 }
 
 // empty reports whether a node has no replica, or none that the log can bring up to date.
@@ -311,7 +314,7 @@ func (a *arrangement) held(site int) []plan.NodeID {
 	return nodes
 }
 
-// byMerit puts first the replicas that answer, among them those that already have roles, and then those that need no snapshot.
+// byMerit puts first the replicas that answer, among them those that need no snapshot, and then those that already have roles.
 func (g *Group) byMerit(x, y plan.NodeID) int {
 	goal := &g.Plan.Goal
 	demerit := func(node plan.NodeID) int {
@@ -320,14 +323,14 @@ func (g *Group) byMerit(x, y plan.NodeID) int {
 			return 7
 		case condition >= Down:
 			return 6
+		case condition == Behind && g.empty(node) && !g.Plan.Votes(node):
+			return 5
 		case node == goal.Leader:
 			return 0
 		case goal.Readers.Has(node):
 			return 1
 		case goal.Voters.Has(node):
 			return 2
-		case condition == Behind && g.empty(node):
-			return 5
 		default:
 			return 3 + int(condition)
 		}
