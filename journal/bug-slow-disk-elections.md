@@ -55,7 +55,7 @@ The tests are `sim.TestACandidateAndItsVotersSyncTogetherOnSlowDisks`, and `Test
 
 **What is left.** The 2 s bound is still broken once every sync takes over 200 ms. `sim.TestAFailoverKeepsTheBoundWhileEveryDiskIsSlow` is expected to fail.
 The votes and the new leader's first entry must be on disk in turn. Each first waits for a sync that is under way, since a node syncs for every heartbeat. Leaving those out while a peer is silent has not been tried:
-they are how others see that a disk works. [An audit's](sixth-audit.md) 28 s for four writes at 700 ms has not been reproduced.
+they are how others see that a disk works, and under load the log is always syncing anyway, so that would help only an idle cluster. [An audit's](sixth-audit.md) 28 s for four writes at 700 ms has not been reproduced.
 
 **Limits.** Syncs of over 5 s were not tried. The expiry has [since been deleted](warm-restarts.md#size). Rounds go by the applied plan, so a voter that only a later one names gets no more than the backoff.
 
