@@ -1,5 +1,7 @@
 # A leader's pin to a site behind a deep buffer did not finish while writes filled the link
 
+[The transport's bound on deep buffers](bounding-deep-buffers.md) has since mended the pin behind large values, and that test has lost its mark.
+
 **Fixed in part.** A model testing slow links found it, on 74f1ac49 too.
 
 **How it showed.** One site of three is behind 250 KB/s, with a buffer of 0.3 or 1 s, and is offered twice that in puts of 20 KB. `pin --leader` failed after 60 s in four runs of four. With a shallow buffer it took 5.6 s.

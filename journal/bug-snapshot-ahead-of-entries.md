@@ -1,5 +1,7 @@
 # A snapshot over a link of unknown capacity holds up other groups' entries
 
+[The transport's bound on deep buffers](bounding-deep-buffers.md) has since mended the drain behind a deep queue, and that test has lost its mark.
+
 **Fixed in part** by a lane of their own for such snapshots: see [link-scheduler](link-scheduler.md). Its two tests pass. But in five [later drains](eleventh-audit.md) of `outrun-*` the slowest requests took 0.9 to 3.0 s, which was not traced.
 Those drains took 53 to 83 s. A lane is no help where a link has one deep queue. Behind one, writes take 6 s or fail, and `sim.TestADrainAfterAFloodHoldsUpNoWriteBehindABloatedLink` is marked.
 The lab's links are shared fairly, so that is not what delayed those drains. With fair links of 1 MB/s and a flood of 40 MiB, the script's slowest write took 67 ms.

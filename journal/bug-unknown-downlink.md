@@ -1,5 +1,7 @@
 # After an import, a thin site's reads waited for seconds behind its own catching up
 
+[The transport's bound on deep buffers](bounding-deep-buffers.md) has since mended the queue that an import left, and that test has lost its mark.
+
 **Fixed in part.** A site that has found its uplink thin now presumes the same of its downlink; an import can still end with a queue on the uplink, or with the site behind.
 
 **How it showed.** `sim.TestAThinHubDoesNotCollapse/bloated` had a quiet mean of 107 ms, against a limit of 21.4. No request failed. It began with the fixes to ceilings and

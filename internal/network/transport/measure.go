@@ -15,8 +15,9 @@ type flight struct {
 }
 
 type write struct {
-	end int64
-	at  time.Duration
+	end   int64
+	at    time.Duration
+	acked int64 // the flight's, then
 }
 
 func (f *flight) outstanding() int { return int(f.written - f.acked) }
@@ -27,25 +28,25 @@ func (f *flight) add(at time.Duration, bytes int) {
 		f.writes[maxWrites-1].end = f.written
 		return
 	}
-	f.writes = append(f.writes, write{end: f.written, at: at})
+	f.writes = append(f.writes, write{end: f.written, at: at, acked: f.acked})
 }
 
-// acknowledge returns how many bytes are newly acknowledged, and when the last of them was written.
-func (f *flight) acknowledge(offset int64) (bytes int, written time.Duration, ok bool) {
+// acknowledge returns how many bytes are newly acknowledged, and the write that had the last of them.
+func (f *flight) acknowledge(offset int64) (bytes int, last write, ok bool) {
 	if offset < f.acked || offset > f.written {
-		return 0, 0, false
+		return 0, last, false
 	}
 	if offset == f.acked {
-		return 0, 0, true
+		return 0, last, true
 	}
 	i := slices.IndexFunc(f.writes, func(w write) bool { return w.end >= offset })
-	bytes, written = int(offset-f.acked), f.writes[i].at
+	bytes, last = int(offset-f.acked), f.writes[i]
 	if f.writes[i].end == offset {
 		i++
 	}
 	f.writes = slices.Delete(f.writes, 0, i)
 	f.acked = offset
-	return bytes, written, true
+	return bytes, last, true
 }
 
 // A baseline remembers a round trip for five minutes: longer than an overload lasts before it is

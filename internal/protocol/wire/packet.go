@@ -53,7 +53,9 @@ type Hop struct {
 	// Excused is how many milliseconds of delay may be a wait for a retransmission, and so no sign of
 	// a full link. The network sets it, on a path that loses packets without being congested.
 	Excused uint32
-	Size    int // in bytes. It is not encoded: the network sets it on sending, and on receiving
+	// WantsAcks asks the next node's network to acknowledge every read, on all lanes. The network sets it.
+	WantsAcks bool
+	Size      int // in bytes. It is not encoded: the network sets it on sending, and on receiving
 }
 
 // A Detour is a packet's way through a third node, which passes it on unchanged.
@@ -100,6 +102,7 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Int(c, 11, &p.Pledge.Revision)
 	codec.Int(c, 12, &p.Pledge.Wall)
 	codec.Int(c, 13, &p.Pledge.Error)
+	codec.Bool(c, 14, &p.Hop.WantsAcks)
 	if c.Decoding() {
 		p.Messages = slices.DeleteFunc(p.Messages, isUnknownRequest)
 	}
@@ -111,7 +114,7 @@ func isUnknownRequest(m Message) bool {
 }
 
 // Register lets packets carry the messages of a package that this one must not import. It is called only from init.
-// Package advice has the numbers 7, 22 to 24, 30, 31 and 36.
+// Package advice has the numbers 7, 22 to 24, 30, 31, 36 and 75.
 func Register(examples map[codec.Number]Message) { messages.Add(examples) }
 
 // messages codes any message. One of a later release is dropped, as any message may be.
