@@ -26,9 +26,7 @@ const (
 	mostGrowth = 1.5
 	// Scaling alone would keep the connections' shares as it found them. With a bonus, they settle in proportion to the
 	// squares of these. Copies get more, or a site's remote reads would starve the catching up that is to end them.
-	requestsWeight, copiesWeight = 6, 14
-	// They also bear a queue that is this much longer. Requests that have no limit here aim at one of up to deep.
-	copiesBear = 80 * time.Millisecond
+	requestsWeight, copiesWeight = 14, 36
 	// floor is the least limit. A queue that outlasts stuckAfter at that is somebody else's, or is a longer route.
 	floor, stuckAfter = 4 << 10, 2 * time.Second
 	// That may end, and leave the connection's own in its place. So this often, the limit is then cut to a share of what makes no queue.
@@ -119,10 +117,6 @@ func (s Sample) bonus() float64 {
 func (b *Bound) resize(now time.Duration, s Sample) {
 	b.foreign = min(b.foreign, s.Queue)
 	s.Queue -= b.foreign
-	queued := s.Queue > Target/2
-	if s.Copies {
-		s.Queue = max(s.Queue-copiesBear, 0)
-	}
 	switch fits := s.fits() + s.bonus(); {
 	case b.foreign > 0 && now-b.probedAt > probeEvery:
 		b.limit, b.probedAt = max(b.limit*probedShare*float64(s.RoundTrip-s.Queue)/float64(max(s.RoundTrip, 1)), floor), now
@@ -137,7 +131,7 @@ func (b *Bound) resize(now time.Duration, s Sample) {
 	case now-b.floorSince > stuckAfter:
 		b.foreign, b.floorSince = b.foreign+s.Queue, 0
 	}
-	if queued {
+	if s.Queue > Target/2 {
 		b.queued, b.queuedAt = max(b.queued, b.limit), now
 	} else if b.limit > outgrown*b.queued {
 		*b = Bound{}
