@@ -335,6 +335,7 @@ func TestADamagedPlaceFailsOnlyItsOwnRow(t *testing.T) {
 		if _, _, err := l.Get("a", latest); !errors.Is(err, kv.ErrDamaged) || !slices.Contains(l.TakeDamaged(), "a") {
 			t.Errorf("with bit %d of its place changed, a get gives %v", bit, err)
 		}
+		must(t, l.preload([]string{"a", "b"}))
 		must(t, l.Vacate(t.Context()))
 		if r, _, err := l.Get("b", latest); err != nil || !bytes.Equal(r.Value, valueAt("b", 1)) {
 			t.Errorf("with bit %d of another's place changed, a get gives %v", bit, err)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -37,6 +38,17 @@ func TestAPreloadCachesWhatAReadWouldFind(t *testing.T) {
 		same(t, "whether a key is found", found, i != deleted && i < cleared)
 		if found {
 			same(t, "a key that was preloaded", got, record(i, 2))
+		}
+	}
+}
+
+func TestDamageFailsNoPreloadAndIsNotHiddenByOne(t *testing.T) {
+	t.Parallel()
+	for name, change := range damages {
+		s, _ := damagedStore(t, change)
+		must(t, s.preload([]string{"k"}))
+		if _, _, err := s.Get("k", latest); !errors.Is(err, kv.ErrDamaged) || s.Err() != nil {
+			t.Errorf("with a damaged %s, a get gives %v, and the store %v", name, err, s.Err())
 		}
 	}
 }
