@@ -49,3 +49,6 @@ It is now within the store's directory for imports, which every release empties 
 Slowing writes for a voter in reserve only over a link of *known* capacity was tried, and lost: after a flood the first write following a crash took 5.4 s (`TestAFloodLeavesNoVoterInReserveFarBehind`).
 
 The first version left the followers' files behind in a group that had gone idle, since they hear how much to keep only in notices of new entries. A follower with pages now asks every 5 s.
+
+**Open: a restart loses the archive.** The others still have theirs, but trim them to the restarted node's log once that leads again. `TestANodeCatchesUpFromTheArchiveOfALeaderThatHasRestarted` is expected to fail.
+Two more ways were weighed, and not built. To write the rest of the log and an index at a graceful stop would not help after a crash, and an erasure would have to reach files that no log has yet. To keep the lead from that node for the whole absence would slow every write, and break a `pin`.

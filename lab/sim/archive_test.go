@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/host"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 	"github.com/shapeshift-kv/shapeshift/internal/storage/archive"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // keepArchives gives every node an archive, as in production. It returns the disks of those that are running.
@@ -101,6 +102,25 @@ func TestANodeCatchesUpFromTheArchive(t *testing.T) {
 				t.Error("node 3 was sent a snapshot")
 			}
 		})
+	}
+}
+
+func TestANodeCatchesUpFromTheArchiveOfALeaderThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "log-archive.md", `node 3 was sent a snapshot`) {
+		return
+	}
+	a := newAbsence(t, func(*script) {})
+	leader := a.byID[1]
+	leader.process.input(leader.process.host.RequestCheckpoint)
+	a.sleep(time.Second)
+	a.kill(leader)
+	a.boot(leader, false)
+	delete(a.disks, 1)
+	a.sleep(5 * time.Second) // in which it leads again
+	a.put(1, 0, bound)
+	if a.end(); a.chunks > 0 {
+		t.Error("node 3 was sent a snapshot")
 	}
 }
 
