@@ -43,7 +43,7 @@ Priority for pinned groups is not enough, since a pin may cover all of them. Nor
 refilled is taken for full within a second, though it has no cap.
 
 **What is left.** Pinned groups queue among themselves, whether it is this pin that covers them or an older one, and a node cannot lead a group before it has the data. So a pin can take over 10 s.
-These were simulated with round trips of 150 ms, on one seed:
+These were simulated with round trips of 150 ms, on one seed, before the last two fixes below:
 
 | pinned groups | the pin took |
 | --- | --- |
@@ -52,7 +52,14 @@ These were simulated with round trips of 150 ms, on one seed:
 | 1,000, 1,500 and 2,500 that are empty | 5.7, 7.4 and 12.3 s |
 | 400 and 600 that are empty, whose senders restarted 4 s before | 8.0 and 14.2 s |
 
-Why fewer bytes can take longer has not been traced. `sim.TestAWiderPinIsInForceInTimeDuringARefill` is expected to fail, for data and for a restart. It leaves out
-the 2,500 groups, which take too long to simulate. By reading, a node that was
+No test has the 2,500 groups, which take too long to simulate. By reading, a node that was
 lost and has returned is given no replica for up to two minutes, for which one drain waited 88 s.
 The simulation does not show that: in sites of two to six nodes, a drain onto a node that was back from 30 to 100 s away took a second.
+
+## Two later causes
+
+`sim.TestAWiderPinIsInForceInTimeDuringARefill` has both, with round trips of 40 ms. Its pins now take 7.6 to 8.1 s and 3.9 to 5.2 s, on three seeds.
+
+- **250 groups of 1 MiB took over 30 s.** After 3 s the link to the new node was thought to be full, with no known capacity. The receiver then took one snapshot at a time, and a refused sender waits 200 ms, so 48 a second fell to five.
+  A pinned group's snapshot may now begin while as much is yet to come as has arrived in the last half second. That doubles until the link is the limit, and changes nothing below 2 MB/s. Why the link is thought full was not traced, and other snapshots still go one by one then.
+- **600 empty groups took 13 s after their senders had restarted.** An unmeasured replica shares no place, and a node measured one in a tick. Those of pinned groups that wait to be sent are now measured one straight after another, which takes a core meanwhile.

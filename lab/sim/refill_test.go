@@ -13,7 +13,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/policy"
 	reported "github.com/shapeshift-kv/shapeshift/internal/protocol/event"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // withEmptyGroups returns a controlled cluster with many groups that are all but empty, and round trips of 150 ms.
@@ -190,9 +189,6 @@ func TestAWiderPinIsInForceInTimeDuringARefill(t *testing.T) {
 	}{"large": {250, 1 << 20, false}, "restarted": {600, 0, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Fails(t, "bug-refill-burst.md", `it is not done after 10s`) {
-				return
-			}
 			s := startScript(t, newWorld(*firstFlag, nil), []int{1, 1, 1}, func(_, _ int) time.Duration { return 40 * time.Millisecond })
 			s.control()
 			s.scenario.fullSize = !c.restarted // with that, no log is written
@@ -222,9 +218,10 @@ func TestAWiderPinIsInForceInTimeDuringARefill(t *testing.T) {
 			s.tell(func(next *membership.View) {
 				next.Policies = next.Policies.With(policy.Policy{Pin: plan.Owner, PinLeader: "C"})
 			})
-			s.awaitGroups(10*time.Second, func(start string, leader plan.NodeID, p *plan.Plan) bool {
+			took := s.awaitGroups(10*time.Second, func(start string, leader plan.NodeID, p *plan.Plan) bool {
 				return !keys.Users.Contains(start) || leader == 4 && p.Goal.Protocol == plan.Owner
 			})
+			t.Logf("the pin took %v", took)
 		})
 	}
 }

@@ -96,8 +96,11 @@ func (sh *Shard) Expire() {
 	sh.absent.Expire()
 }
 
-// InstallSnapshots takes the next step with each snapshot that has arrived.
-func (sh *Shard) InstallSnapshots() { sh.installer.advance() }
+// InstallSnapshots takes the next step with each snapshot that has arrived, and with those that wait to be measured.
+func (sh *Shard) InstallSnapshots() {
+	sh.installer.advance()
+	sh.maintainer.measure()
+}
 
 // AdmitWaiting starts the requests that have been waiting for the loop to have time.
 func (sh *Shard) AdmitWaiting() { sh.dispatcher.beginIteration() }

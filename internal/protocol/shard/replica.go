@@ -55,6 +55,8 @@ type localReplica struct {
 	mergeAskedAt clock.Instant // when it was last asked for a merge
 	stayAskedAt  clock.Instant // when it last asked its left neighbour not to move, for that
 
+	toMeasure bool // it is among the maintainer's unmeasured
+
 	sealed bool // by a recovery
 	merged bool // into its left neighbour, so its keys stay in the store as they are
 

@@ -27,6 +27,10 @@ type division struct {
 
 // supply is repeated at each tick for as long as a follower needs a snapshot.
 func (rep *localReplica) supply(to plan.NodeID) {
+	// A pinned group's snapshot shares its place with others only if it is known to be small.
+	if sh := rep.shard; !rep.size.Measured() && !rep.size.Below(sh.view.Knobs.ChunkBytes) && sh.supplier.Pinned(rep.state()) {
+		sh.maintainer.measureSoon(rep)
+	}
 	if !rep.divide(to) {
 		rep.shard.supplier.Supply(flatReplica{rep.replica}, &rep.size, to)
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shapeshift-kv/shapeshift/internal/base/fifo"
+	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
@@ -26,6 +28,26 @@ type maintainer struct {
 	logKeeper upkeep.LogKeeper
 	auditor   reconfig.Audit
 	visited   int // the index of the replica that it last looked after
+
+	unmeasured []*localReplica // see measureSoon
+}
+
+// measureSoon has a replica measured as soon as those before it have been. The visits measure only one in a tick.
+func (m *maintainer) measureSoon(rep *localReplica) {
+	if !rep.toMeasure {
+		rep.toMeasure, m.unmeasured = true, append(m.unmeasured, rep)
+	}
+}
+
+func (m *maintainer) measure() {
+	for len(m.unmeasured) > 0 && !m.gc.Sweeping(keys.Set{keys.System, keys.Users}) {
+		rep := m.unmeasured[0]
+		rep.toMeasure, m.unmeasured = false, fifo.Drop(m.unmeasured, 1)
+		if !rep.gone && !rep.size.Measured() {
+			rep.size.Await()
+			m.sweep(rep)
+		}
+	}
 }
 
 // tick rids the node of what it need not keep: logs, old versions, the prepare records of coordinators that have
@@ -100,6 +122,11 @@ func (m *maintainer) visit(rep *localReplica) {
 		rep.replica.AskLeader()
 		rep.drain()
 	}
+	m.sweep(rep)
+}
+
+// sweep has a replica measured, and its old versions dropped, if that is due.
+func (m *maintainer) sweep(rep *localReplica) {
 	if rep.inService() && m.gc.Visit(rep.state(), &rep.size, rep.replica.Leads()) {
 		m.shard.save(mvcc.Change{}, rep)
 	}

@@ -2,7 +2,9 @@ package snapshot
 
 import (
 	"errors"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
@@ -30,6 +32,7 @@ type Receiver struct {
 	arrived, stored []*Incoming
 	next            candidate
 	pacer           pacer
+	intake          intake
 }
 
 // An Incoming is a snapshot on its way in.
@@ -69,8 +72,19 @@ type Terms struct {
 	Demand float64
 }
 
-// overlapBytes may be yet to come over a thin link when the next snapshot begins, so that the link stays busy.
-const overlapBytes = 1 << 20
+// overlapBytes may be yet to come over a thin link when the next snapshot begins, so that the link stays busy. A pin cannot
+// wait for a link that is only thought to be thin, so its snapshots may have as many as have come in the last overlapTime.
+const overlapBytes, overlapTime = 1 << 20, 500 * time.Millisecond
+
+// An intake is about how many bytes have come over thin links in the last overlapTime.
+type intake struct {
+	bytes float64
+	at    clock.Instant
+}
+
+func (i intake) after(bytes int, now clock.Instant) intake {
+	return intake{float64(bytes) + i.bytes*math.Exp(-now.Sub(i.at).Seconds()/overlapTime.Seconds()), now}
+}
 
 // A candidate is the most wanted of the snapshots that have lately been told to wait.
 type candidate struct {
@@ -175,7 +189,8 @@ func (r *Receiver) awaitsTurn(t *Incoming, demand float64) bool {
 		r.next = candidate{}
 	}
 	worth := demand / float64(max(t.size, 1))
-	if toCome < overlapBytes && (!t.background || 2*worth >= r.next.worth) {
+	room := toCome < overlapBytes || t.pinned && float64(toCome) < r.intake.after(0, r.Clock.Now()).bytes
+	if room && (!t.background || 2*worth >= r.next.worth) {
 		return false
 	}
 	if worth > r.next.worth {
@@ -253,6 +268,9 @@ func (r *Receiver) store(t *Incoming, chunk *wire.Chunk) {
 			r.Effects.Report(event.Event{Kind: event.SnapshotMalformed, Group: t.State.ID, Peer: t.From, Details: details})
 			r.End(t)
 			return
+		}
+		if t.thin {
+			r.intake = r.intake.after(len(chunk.Data), r.Clock.Now())
 		}
 		delete(t.chunks, t.stored)
 		t.stored, t.complete, t.Bytes = t.stored+1, chunk.Last, t.Bytes+int64(len(chunk.Data))
