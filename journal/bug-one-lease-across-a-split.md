@@ -25,5 +25,7 @@ So each unlock woke all 3,000, and each of those that tried again went through a
 
 **What is left.** Each of those puts still holds its key alone, with 60 queued behind it. So they are [as slow as other contended transactions](bug-lock-backlog.md), and about 5% were refused with `too many requests`.
 A put to a key that has that lease already could leave the lease's rows alone. That changes a rule of `spec/ttl.pml`, and was not tried.
+Nor was letting such puts and their index rows share their locks. `recover` would then withhold them where it now keeps them, and parked rows would name keys in a replica's evidence.
+Across five regions, 300 writers on 100 keys under one lease make about 600 puts a second. Their p99 is 2.3 to 2.4 s, and 0.2% are refused, both before and after [transactions yield](bug-lock-backlog.md).
 
 **Test.** `TestAnUnlockLeavesACrowdThatOnlyComparesItsKeyUntilTheNextTick`.

@@ -46,6 +46,22 @@ There was a third cause. A leader kept each of its queries to other groups for 5
 Each row is one run. The five real nodes, the relay and the client shared four cores, which were about 90% busy in the last row. No function stood out in the leader's profile. In every run, each
 grant and refusal was what the count at its revision called for.
 
+These are on the same real nodes, in one run of 5 s each:
+
+| | requests a second | before: slowest, s, and failed | after |
+| --- | --- | --- | --- |
+| `Else` reads the counter | 500 | 6.3, and 46% | 0.38, and none |
+| `Else` writes a refusal | 500 | 3.2, and 8% | 0.38, and none |
+| each takes two of 16 counters in one group | 1,000 | 7.2, and 52% | 0.43, and none |
+| each takes one of 16 counters in five groups | 1,000 | 5.3, and 11% | 0.63, and none |
+| each takes two of those | 500 | 6.5, and 29% | 4.6, and 22% |
+| the counter is missing; `key not found` is no failure | 500 | 44, and 31% | 0.43, and none |
+
+At 1,000 a second, the slowest in the other regions took 1.3 s when the counter's leader was killed, and 1.1 s when another region's node was paused. None failed.
+
+**A missing counter** was a tester's lead. An add to it has the lock alone, but the leader proposed all that were waiting as if they could share. All but one did nothing, and each of those woke the whole queue again.
+Such a key now has its prepares deferred too, and an entry that did nothing leaves the queue until the next tick.
+
 **The cost.** Near its bound, a request waits for its other groups and then for the counter's, where it waited for both at once. It also costs one more query. If another of its groups has not prepared in 2.5 s, it is refused.
 
 ## What is left

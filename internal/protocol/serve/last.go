@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 )
 
 // Near its bound a key's shares decide each other's verdicts, so each that is pending holds up all the rest for a round trip.
@@ -23,7 +24,25 @@ const maxAtBound = 4096
 // A boundKey is one that has kept a share waiting. It stays so while its writes are both granted and refused.
 type boundKey struct{ granted, refused clock.Instant }
 
-// noteAtBound takes in that a share's verdict on a key must wait for other shares to end.
+// noteWait looks for keys on which a share waits for others of its kind. A key that holds no number is one too, since each add to
+// it has the lock alone.
+func (w *writePath) noteWait(req *Request, d locktable.Decision) {
+	if d.Undecidable != "" {
+		w.noteAtBound(d.Undecidable)
+	}
+	if len(d.Holders) == 0 || len(req.Shares) == 0 {
+		return
+	}
+	joinable := w.replica.State().Joinable(req.Shares)
+	for i := range req.Shares {
+		share := &req.Shares[i]
+		alike := func(lock group.PrepareRecord) bool { return lock.Shares().Has(share) }
+		if !joinable.Contains(share.Key.Start) && slices.ContainsFunc(d.Holders, alike) {
+			w.noteAtBound(share.Key.Start)
+		}
+	}
+}
+
 func (w *writePath) noteAtBound(key string) {
 	if w.atBound == nil {
 		w.atBound = make(map[string]*boundKey)

@@ -35,9 +35,7 @@ func (w *writePath) lock(req *Request) locktable.Decision {
 		w.locks.Remove(&req.Waiter)
 		decision = w.locks.Acquire(&req.Waiter)
 	}
-	if decision.Undecidable != "" {
-		w.noteAtBound(decision.Undecidable)
-	}
+	w.noteWait(req, decision)
 	return decision
 }
 

@@ -264,11 +264,23 @@ func (w *writePath) applied(e *replica.Entry) {
 		}
 	}
 	w.resolveIfDecided(command.ID())
-	if _, plain := command.(*group.Write); plain {
+	switch _, plain := command.(*group.Write); {
+	case plain:
 		w.locks.Touch(e.Footprint.Writes) // it has freed nothing, but may have doomed some prepares
-	} else {
+	case w.metLock(command, e.Footprint.All):
+		w.locks.Touch(e.Footprint.All) // shares that cannot be granted come in crowds
+	default:
 		w.wake(e.Footprint.All)
 	}
+}
+
+// metLock reports whether a command that has just been applied is a prepare that could not share its keys, and so has done nothing.
+func (w *writePath) metLock(command group.Request, on keys.Set) bool {
+	if prepare, ok := command.(*group.Prepare); !ok || !prepare.Shares {
+		return false
+	}
+	_, decided := w.replica.State().Outcome(command, on)
+	return !decided
 }
 
 // wake starts again the writers that may now be able to get some keys. Those that wait for a crowd of shares are left until
