@@ -62,7 +62,10 @@ At 1,000 a second, the slowest in the other regions took 1.3 s when the counter'
 **A missing counter** was a tester's lead. An add to it has the lock alone, but the leader proposed all that were waiting as if they could share. All but one did nothing, and each of those woke the whole queue again.
 Such a key now has its prepares deferred too, and an entry that did nothing leaves the queue until the next tick.
 
-**The cost.** Near its bound, a request waits for its other groups and then for the counter's, where it waited for both at once. It also costs one more query. If another of its groups has not prepared in 2.5 s, it is refused.
+**The cost.** Near its bound, a request waits for its other groups and then for the counter's, where it waited for both at once. It also costs one more query.
+
+**A slow booking still stalled the others,** as a model testing this fix found. A deferred prepare was at first refused after 2.5 s. A large transaction was then sent again, and its second attempt took a share after all.
+With 900 kB behind 10 Mbit/s it took 7 to 8 s, where it had taken 4 to 5. That limit is gone: a deferred prepare holds nothing, and waits for as long as its sender does. In one run of the same case the large ones took 4.1 to 4.6 s, and the slowest of 918 small ones 0.3 s.
 
 ## What is left
 

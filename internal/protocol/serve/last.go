@@ -75,30 +75,25 @@ func (w *writePath) expireAtBound() {
 	})
 }
 
-// admitLast reports whether a request may ask for its locks now. If not, it has been refused, or is started again by resumeDeferred.
+// admitLast reports whether a request may ask for its locks now. If not, it is started again by resumeDeferred. It waits for as
+// long as its sender does: if another of its groups is slow or down, a lock would make everybody wait for that.
 func (w *writePath) admitLast(req *Request) bool {
 	deferred := req.deferred
-	if req.deferred = false; !w.mayDefer(req) {
-		return true
-	}
-	left := group.Overdue - w.node.Clock.Age(req.Age.Born)
-	if left <= 0 && !deferred {
-		return true
-	}
-	r := w.resolveEarly(req.Txn, req.Footprint.All, req.command().(*group.Prepare).Everywhere)
-	switch {
-	case r == nil || r.ended:
-		return true
-	case left <= 0: // one of its groups is slow or down, and a lock would make everybody wait for that
-		w.refuse(req)
-	default:
-		req.deferred = true
-		req.retryBy(w.node.Clock.Now().Add(left))
-	}
-	if req.Waited > 0 && !deferred {
+	req.deferred = w.mayDefer(req) && w.asksOthers(req)
+	if req.deferred && !deferred && req.Waited > 0 {
 		w.locks.Touch(req.Footprint.All) // others may have been waiting behind it
 	}
-	return false
+	return !req.deferred
+}
+
+// asksOthers reports whether a query for the records of a prepare's other keys is under way. It repeats one that has timed out.
+func (w *writePath) asksOthers(req *Request) bool {
+	r := w.resolutions.Get(req.Txn)
+	if r != nil && r.ended && r.others.Status == 0 && w.node.Clock.Since(r.since) >= w.node.Knobs.Timeout/2 {
+		w.resolutions.Delete(req.Txn)
+	}
+	r = w.resolveEarly(req.Txn, req.Footprint.All, req.command().(*group.Prepare).Everywhere)
+	return r != nil && !r.ended && slices.Equal(r.own, req.Footprint.All) // after a merge it may be another part's
 }
 
 func (w *writePath) mayDefer(req *Request) bool {

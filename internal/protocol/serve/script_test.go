@@ -167,7 +167,9 @@ func (s *script) input(t *testing.T, d *datadriven.TestData, n *node) {
 			outcome.Status = group.Refused
 		}
 		i := slices.IndexFunc(n.resolutions, func(r *serve.Resolution) bool { return r.Txn == id })
-		n.handler.Resolved(n.resolutions[i], outcome)
+		r := n.resolutions[i]
+		n.resolutions = slices.Delete(n.resolutions, i, i+1)
+		n.handler.Resolved(r, outcome)
 	case "found":
 		i := slices.IndexFunc(n.inquiries, func(q *serve.Inquiry) bool { return q.Request == id })
 		q := n.inquiries[i]
