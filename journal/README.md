@@ -127,8 +127,9 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [one-admission](one-admission.md) | Each request is admitted once, at its origin, by its cost, into a window that follows goodput. |
 | [streamed-answers](streamed-answers.md) | A large answer is built whole. Sending it in pages lost: a compaction ends it half-way, and the rooms and rehearsals must stay. |
 | [queueing-delay](queueing-delay.md) | Admission and the controller go by how long work waits for the loop and the disk; a shorter line failed more operations. |
+| [patience](patience.md) | A request has one allowance for waiting, which travels with it. |
 | [short-of-cores](short-of-cores.md) | When cores were short the controller added work; leaders now spill only as far as their queue pays for. |
-| [slow-machine](slow-machine.md) | A node that queues, and works more slowly than the others, gives up its roles. |
+| [slow-machine](slow-machine.md) | A node that queues, and is starved of CPU or works more slowly than the others, gives up its roles. |
 | [classes](classes.md) | Batch work starts at a pace that follows the nodes' queues; it protects the mean, and not wholly the 99th percentile. |
 | [limits](limits.md) | An entry's work and an answer's memory each have one budget, so no client stalls the rest. |
 | [overload](overload.md) † | Admission control: a busy node finishes work before it starts more, and refuses the requests that have queued too long. |
@@ -147,6 +148,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [link-capacity](link-capacity.md) | A site learns its link's capacity from its own queue; plans are priced in bytes, and a group may stop waiting for a site whose link is full. |
 | [feeding-followers](feeding-followers.md) | Flow control: a leader makes each append when there is room to send it, admits only what its link carries, and can move off a full one. |
 | [link-scheduler](link-scheduler.md) | One delay-based window for thin links was tried and not kept; writes are throttled by what a voter acknowledges, and snapshots have their own lane. |
+| [bounding-deep-buffers](bounding-deep-buffers.md) | Where heartbeats queue too, a connection keeps only 100 ms in flight beyond its round trip. |
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
 | [log-archive](log-archive.md) | A node that has been away catches up from a log that the others keep on disk, and a snapshot reserves the log behind it. |
 | [snapshot-rate](snapshot-rate.md) | Snapshots are paced only on a node that is short of CPU or disk. |
