@@ -23,7 +23,7 @@ Only batches that were being held are affected. A leader with an older build sti
 **What is left.**
 
 - Over more than 12 groups, only one prepare lists the keys. Such a batch can still wait until the replicas have caught up, if several of its parts have 16 KiB.
-  `sim.TestAWideBatchGetsItsTurnWhileAThinSiteIsBehind` is marked. Every prepare could name the turn, but that changes a format.
+  `sim.TestAWideBatchGetsItsTurnWhileAThinSiteIsBehind` was marked. **Since fixed:** from version 16 the other prepares name the turn, in five bytes.
 - The other batch lay within one group, and **is not explained**. It should have had two turns. Nodes were refusing requests for overload meanwhile, so it may have missed both.
 - A batch can still wait 45 s behind a limit that is false.
 

@@ -8,7 +8,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Other writes keep a learner behind a thin link from catching up, so its groups hold batches of new keys back. Each
@@ -18,12 +17,9 @@ func TestABatchAcrossGroupsGetsItsTurnWhileAThinSiteIsBehind(t *testing.T) {
 	importAcross(t, 2)
 }
 
-// Only one group of so wide a batch is told its first key.
+// Only one group of so wide a batch is told its first key, and the others its turn.
 func TestAWideBatchGetsItsTurnWhileAThinSiteIsBehind(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "bug-fleet-load.md", `the batch has been refused`) {
-		return
-	}
 	importAcross(t, 14)
 }
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"hash/crc32"
 	"time"
 
@@ -74,13 +75,20 @@ func IsImport(bytes, spans int) bool { return bytes >= 16<<10 && spans > 1 }
 //
 // A batch that is refused comes back as a new request, at the end of the queue, and could starve. So each has a few
 // seconds of every period, chosen by its first key, in which it is admitted whatever the link does.
-func (g *Gate) Import(firstKey string, w Wait) Verdict {
-	const turn, period = 3 * time.Second, 45 * time.Second
-	offset := time.Duration(crc32.ChecksumIEEE([]byte(firstKey))) * time.Millisecond
-	if (clock.Duration(g.node.clock.Reading())+offset)%period < turn {
+func (g *Gate) Import(turn uint16, w Wait) Verdict {
+	const turnLasts = 3 * time.Second
+	if (clock.Duration(g.node.clock.Reading())+time.Duration(turn)*time.Millisecond)%importPeriod < turnLasts {
 		return Admit
 	}
 	return g.holdAtLeader(w, Link)
+}
+
+const importPeriod = 45 * time.Second
+
+// ImportTurn returns the turn of a batch with a first key. It is never zero.
+func ImportTurn(firstKey string) uint16 {
+	const turns = uint32(importPeriod / time.Millisecond)
+	return uint16(cmp.Or(crc32.ChecksumIEEE([]byte(firstKey))%turns, turns))
 }
 
 // LockQueue decides on a new prepare that would queue for locks, given how many are ahead of it, the longest that one

@@ -97,19 +97,22 @@ func (s *script) decide(c envtest.Command) any {
 		g = &s.other
 	}
 	rule := map[string]func() any{
-		"start":            func() any { return s.node.Start(d("late"), func() bool { return c.Has("exempt") }) },
-		"push":             func() any { return s.queue.Push(s.node, struct{}{}, d("late"), c.Has("part")) },
-		"window":           func() any { return g.Window(wait, c.Has("queues-there")) },
-		"contended":        func() any { return g.Contended(d("left")) },
-		"replica-queue":    func() any { return g.ReplicaQueue(n("waiting")) },
-		"forward":          func() any { return g.Forward(n("bytes"), n("queued"), wait) },
-		"scan-queue":       func() any { return g.ScanQueue(n("waiting"), n("waiting")) },
-		"cold-queue":       func() any { return g.ColdQueue(n("waiting"), n("waiting")) },
-		"disk-full":        func() any { return g.DiskFull(n("replicas")) },
-		"log-backlog":      func() any { return g.LogBacklog(n("entries"), n("bytes")) },
-		"link-backlog":     func() any { return g.LinkBacklog(wait) },
-		"is-import":        func() any { return admission.IsImport(n("bytes"), n("spans")) },
-		"import":           func() any { defer s.advance(d("every")); return g.Import(c.Option("key", "").Text, wait) },
+		"start":         func() any { return s.node.Start(d("late"), func() bool { return c.Has("exempt") }) },
+		"push":          func() any { return s.queue.Push(s.node, struct{}{}, d("late"), c.Has("part")) },
+		"window":        func() any { return g.Window(wait, c.Has("queues-there")) },
+		"contended":     func() any { return g.Contended(d("left")) },
+		"replica-queue": func() any { return g.ReplicaQueue(n("waiting")) },
+		"forward":       func() any { return g.Forward(n("bytes"), n("queued"), wait) },
+		"scan-queue":    func() any { return g.ScanQueue(n("waiting"), n("waiting")) },
+		"cold-queue":    func() any { return g.ColdQueue(n("waiting"), n("waiting")) },
+		"disk-full":     func() any { return g.DiskFull(n("replicas")) },
+		"log-backlog":   func() any { return g.LogBacklog(n("entries"), n("bytes")) },
+		"link-backlog":  func() any { return g.LinkBacklog(wait) },
+		"is-import":     func() any { return admission.IsImport(n("bytes"), n("spans")) },
+		"import": func() any {
+			defer s.advance(d("every"))
+			return g.Import(admission.ImportTurn(c.Option("key", "").Text), wait)
+		},
 		"lock-queue":       func() any { return g.LockQueue(n("ahead"), d("longest"), d("since-applied")) },
 		"costly-in-flight": func() any { return g.CostlyInFlight(wait) },
 		"room-for-copies":  func() any { return g.RoomForCopies(n("bytes"), int64(n("room")), wait) },

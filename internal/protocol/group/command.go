@@ -102,6 +102,7 @@ type (
 		Txn        *kv.Txn  // cut to this part
 		Everywhere keys.Set // the keys of all parts, so that anyone can finish the job
 		Home       *Home    // in place of Everywhere, if another part has that
+		Turn       uint16   // with Home, the admission.ImportTurn of the first of those keys; it needs version.Release4
 		// Others combines the prepare records of all the other keys, if the leader has heard of them all. This
 		// one then decides, and the entry resolves the transaction here as well.
 		Others *Outcome
@@ -391,6 +392,7 @@ func (p *Prepare) Code(c *codec.Coder) {
 	codec.Uint(c, 271, &p.Waited)
 	codec.String(c, 300, &p.User)
 	codec.Bool(c, 340, &p.CommitsElse)
+	codec.Uint(c, 375, &p.Turn)
 }
 
 // Code implements codec.Value.

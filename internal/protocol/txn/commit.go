@@ -54,8 +54,12 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 	job := &route.Job{Keys: all, Origin: c.Self, Deadline: op.deadline, Yields: true, Waited: op.demand.Waited}
 	cutter := op.txn.Cutter()
 	var home *group.Home
+	var turn uint16
 	if groups > c.Knobs.MaxListings {
 		home = group.NewHome(a.id, all)
+		if admission.IsImport(op.txn.Size(), len(all)) && c.Peers.Membership().Active(version.Release4) {
+			turn = admission.ImportTurn(all[0].Start)
+		}
 	}
 	job.Body = func(span keys.Span) wire.Body {
 		prepare := &group.Prepare{
@@ -63,7 +67,7 @@ func (c *Coordinator) prepare(op *operation, groups int) {
 			Txn: cutter.Part(span), Everywhere: all, CommitsElse: op.commitsElse,
 		}
 		if home != nil && !span.Contains(home.Key) {
-			prepare.Everywhere, prepare.Home = nil, home
+			prepare.Everywhere, prepare.Home, prepare.Turn = nil, home, turn
 		}
 		if isPadded {
 			prepare.Padded = all.Within(span)
