@@ -64,3 +64,6 @@ Those three tests are expected to fail.
 A drain behind a thin link had not ended after 100 s of writes that added new keys at four fifths of its rate, though none was refused. The new replica seems to get only what they leave, and falls ever further behind.
 `sim.TestADrainBehindAThinLinkEndsWhileInsertsTakeMostOfIt` is expected to fail. It fails at 60% of the link too, and ends within a second at 45%, which suggests that each entry crosses the link once for each of the two replicas.
 A stuck connection over a link with a known limit still slows writes: `sim.TestWritesAreNotPacedForAStuckConnectionOverAThinLink` is expected to fail.
+
+**A later look, on paper only.** The two tests that are still marked ask for more than the link can carry. A voter that returns 10 MB behind 1 MB/s cannot have the log 3 s later, and a value that takes 6 s to cross must do so before the next leader commits anything.
+No share of the link changes that. It would take a voter that acknowledges entries beyond a gap in its log.

@@ -44,8 +44,23 @@ That seed failed 8 requests with a mean of 720 ms, and now none with 59. The tes
 
 - A speaker sends and receives one more packet for each node of its site every 0.4 s: 190 a second each way with 76 nodes. The others have three. None leaves the site.
 - The others' word is up to 0.4 s later than the speakers', and a queue on the uplink of a site of over three nodes is seen as much later.
-- A link that shrinks, or that was within 7% of full, is learned after 3.2 s where it took 0.8.
+- A link that shrinks, or that was within 7% of full, is learned after 3.2 s where it took 0.8. So can one that a slow rise fills: that seems to be why `fish-auction` is slower below.
 - Until the cluster has version 16 the speakers hear only their usual peers, and scale those up as before.
+
+## Behind real caps
+
+These are `TestPlay` with fair links, two nodes a site, and 3 to 10% of the rate. The last three workloads, in `lab/sim/testdata`, were written for this. "After" has the other changes of the same day too.
+**No request failed, before or after,** so they show only that nothing broke. After, none failed on two more seeds of the first two either, or on four more of the others. The aim of ten seeds each was missed, and nothing ran on real processes.
+
+| mean in ms, seeds 201 to 203 | before | after |
+| --- | --- | --- |
+| `saturate` | 35.6, 37.4, 35.7 | 35.4, 36.8, 35.6 |
+| `thin-hub-filing` | 35.8, 35.8, 38.1 | 36.0, 35.8, 39.1 |
+| `ice-charts` | 23.6, 29.1, 26.2 | 23.7, 24.9, 25.8 |
+| `fish-auction` | 17.2, 18.6, 16.2 | 32.7, 18.5, 22.1 |
+| `survey-upload` | 27.7, 27.4, 23.5 | 32.9, 27.6, 23.0 |
+
+`middle-voter` failed 3,901 requests before and 4,985 after the first of these changes, on one seed. Its flood exceeds the link of a voter in reserve, [which sets the pace](bug-background-voter.md).
 
 ## What failed
 

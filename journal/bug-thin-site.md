@@ -50,3 +50,7 @@ These are the first 50 s at a tenth of the rate, with two nodes a site, on seeds
 **Tried for the overwrites, and not kept:** holding the site's reads at its own node while its replica caught up, so that the snapshot had the whole link. In the simulation it failed 0 to 111 requests
 on 24 seeds, against 498 to 677. But the reads still waited 9 to 10 s, 6 of 12 seeds on a link with one deep queue got worse, and real processes showed no gain: 53 to 1,316 failed against 65 to 3,920, and
 535 against 106 with the table in one group. Only a quarter of the group's rows had been overwritten, so a snapshot of just the keys that have changed would take a quarter as long. That has not been tried.
+
+The rule above does not help them: 583 requests fail on seed 1. Two designs were weighed, and not built. A snapshot could leave out the values that its receiver still has, which their checksums would confirm.
+By arithmetic the oldest read would still wait 8 or 9 s, unless the choice between log and snapshot knew the smaller size too. Or the group could be [copied in pieces](ranges.md) of a second of its link.
+But merging those waits for the replica, and would slow every site's writes meanwhile.
