@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/group"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/locktable"
 )
 
 // Near its bound a key's shares decide each other's verdicts, so each that is pending holds up all the rest for a round trip.
@@ -23,7 +24,25 @@ const maxAtBound = 4096
 // A boundKey is one that has kept a share waiting. It stays so while its writes are both granted and refused.
 type boundKey struct{ granted, refused clock.Instant }
 
-// noteAtBound takes in that a share's verdict on a key must wait for other shares to end.
+// noteWait looks for keys on which a share waits for others of its kind. A key that holds no number is one too, since each add to
+// it has the lock alone.
+func (w *writePath) noteWait(req *Request, d locktable.Decision) {
+	if d.Undecidable != "" {
+		w.noteAtBound(d.Undecidable)
+	}
+	if len(d.Holders) == 0 || len(req.Shares) == 0 {
+		return
+	}
+	joinable := w.replica.State().Joinable(req.Shares)
+	for i := range req.Shares {
+		share := &req.Shares[i]
+		alike := func(lock group.PrepareRecord) bool { return lock.Shares().Has(share) }
+		if !joinable.Contains(share.Key.Start) && slices.ContainsFunc(d.Holders, alike) {
+			w.noteAtBound(share.Key.Start)
+		}
+	}
+}
+
 func (w *writePath) noteAtBound(key string) {
 	if w.atBound == nil {
 		w.atBound = make(map[string]*boundKey)
@@ -56,30 +75,25 @@ func (w *writePath) expireAtBound() {
 	})
 }
 
-// admitLast reports whether a request may ask for its locks now. If not, it has been refused, or is started again by resumeDeferred.
+// admitLast reports whether a request may ask for its locks now. If not, it is started again by resumeDeferred. It waits for as
+// long as its sender does: if another of its groups is slow or down, a lock would make everybody wait for that.
 func (w *writePath) admitLast(req *Request) bool {
 	deferred := req.deferred
-	if req.deferred = false; !w.mayDefer(req) {
-		return true
-	}
-	left := group.Overdue - w.node.Clock.Age(req.Age.Born)
-	if left <= 0 && !deferred {
-		return true
-	}
-	r := w.resolveEarly(req.Txn, req.Footprint.All, req.command().(*group.Prepare).Everywhere)
-	switch {
-	case r == nil || r.ended:
-		return true
-	case left <= 0: // one of its groups is slow or down, and a lock would make everybody wait for that
-		w.refuse(req)
-	default:
-		req.deferred = true
-		req.retryBy(w.node.Clock.Now().Add(left))
-	}
-	if req.Waited > 0 && !deferred {
+	req.deferred = w.mayDefer(req) && w.asksOthers(req)
+	if req.deferred && !deferred && req.Waited > 0 {
 		w.locks.Touch(req.Footprint.All) // others may have been waiting behind it
 	}
-	return false
+	return !req.deferred
+}
+
+// asksOthers reports whether a query for the records of a prepare's other keys is under way. It repeats one that has timed out.
+func (w *writePath) asksOthers(req *Request) bool {
+	r := w.resolutions.Get(req.Txn)
+	if r != nil && r.ended && r.others.Status == 0 && w.node.Clock.Since(r.since) >= w.node.Knobs.Timeout/2 {
+		w.resolutions.Delete(req.Txn)
+	}
+	r = w.resolveEarly(req.Txn, req.Footprint.All, req.command().(*group.Prepare).Everywhere)
+	return r != nil && !r.ended && slices.Equal(r.own, req.Footprint.All) // after a merge it may be another part's
 }
 
 func (w *writePath) mayDefer(req *Request) bool {
