@@ -15,70 +15,82 @@ Each file names its tests. Older entries that these fixes changed say so themsel
 
 | bug | state |
 | --- | --- |
-| [The periodic comparison of replicas filled disks](bug-checks-fill-disks.md) | its cause is fixed; the long run has not been repeated |
-| [In a large cluster, a node that is late is watched by everybody](bug-everybody-watches.md) | open; no test |
-| [A waiting `Lock` could be told that its session had expired](bug-expired-waiter.md) | one cause is fixed |
-| [A hold ended early if the wall clocks jumped, or its renewals were refused](bug-hold-and-wall-clocks.md) | fixed after `finalize` |
-| [A deleted user's holds passed to a new user of its name](bug-holds-of-a-deleted-user.md) | fixed after `finalize` |
-| [One header of over 16 KiB ended its whole connection](bug-large-header.md) | fixed up to 64 KiB |
-| [A leader whose large packets were lost stopped every site's writes](bug-lost-large-packets.md) | fixed on Linux |
-| [One machine's damage stopped a group, after a snapshot had copied it](bug-majority-with-one-damage.md) | fixed in part |
-| [One watch could stop or delay others](bug-one-watch-delays-others.md) | open for a client that reconnects; marked |
-| [`policy set`, `nodes --wait` and `/readyz` succeeded before they were true](bug-ready-too-soon.md) | fixed, but beside a leader of v0.3.0 |
-| [A reboot beside a dead site stops every key](bug-reboot-beside-a-dead-site.md) | open; marked |
-| [A repair filled a lost node's neighbours while its empty replacement waited](bug-repair-skips-the-replacement.md) | fixed for a replacement of the same name |
-| [A replay over a damaged row lost acknowledged writes](bug-replay-loses-write.md) | fixed; the group can still need `recover` |
-| [A wait for the rules added to a request's timeout](bug-rules-add-to-timeout.md) | fixed for gets, puts, deletes and transactions |
-| [The shipped image could not be built, restore, or reach S3](bug-shipped-image.md) | fixed, but for a pod's `CAP_SYS_NICE` |
-| [A sold-out counter with cancellations is slow, and refuses bookings](bug-sold-out-counter.md) | open; marked |
-| [Splitting empty tables overloaded a large cluster](bug-splitting-a-large-cluster.md) | fixed for groups that are scattered |
-| [Damage that no row's checksum shows](bug-unsummed-damage.md) | fixed for logged transactions; the rest is open |
 | [An add after a delete to the end of the keys brought the number back](bug-add-after-a-delete.md) | fixed |
 | [`doubt accept --apply` tore transactions, and applied writes of former users](bug-apply-tears-transactions.md) | fixed |
+| [The log that was kept for an absent node broke a hold](bug-archive-breaks-a-hold.md) | fixed |
 | [After a recovery, asking about a lost lease ended it](bug-asking-ends-a-lost-lease.md) | fixed |
 | [Catching up over a thin link drove the site's own readers off it](bug-catching-up-evicts.md) | fixed |
 | [Catching up replaced the last sound copy of a row with a damaged one](bug-catching-up-spreads-damage.md) | fixed |
 | [`check` passed a store in which it had found a damaged row](bug-check-passes-damage.md) | fixed |
+| [The periodic comparison of replicas filled disks](bug-checks-fill-disks.md) | its cause is fixed; the long run has not been repeated |
 | [A paused node answered gets by a clock that it had read before they were sent](bug-clock-before-arrival.md) | fixed |
 | [Race-built clusters were crowded past a request's ten seconds](bug-crowded-race-tests.md) | fixed |
+| [In a large cluster, a node that is late is watched by everybody](bug-everybody-watches.md) | fixed in the simulation, after `finalize` |
 | [Evidence ignored the quota](bug-evidence-outside-the-quota.md) | fixed |
+| [A waiting `Lock` could be told that its session had expired](bug-expired-waiter.md) | one cause is fixed |
 | [Nine faults beside the first restores that left ordinary history](bug-first-ordinary-restores.md) | fixed |
 | [The gateway refused gzip](bug-gateway-gzip.md) | fixed |
 | [Starting a node for a recovery deleted the last copy](bug-hearsay-drops-the-last-copy.md) | fixed |
 | [Damage to a held version spread to every replica](bug-held-damage.md) | fixed |
 | [After a recovery, a held read of leased keys could fail as compacted](bug-held-read-of-leased-keys.md) | fixed |
+| [A hold ended early if the wall clocks jumped, or its renewals were refused](bug-hold-and-wall-clocks.md) | fixed after `finalize` |
 | [A reader's hold had others' puts refused](bug-hold-fills-disk.md) | fixed |
 | [One user's calls about holds ended others' leases and holds](bug-hold-flood.md) | fixed |
+| [A deleted user's holds passed to a new user of its name](bug-holds-of-a-deleted-user.md) | fixed after `finalize` |
+| [One new hold made every renewal of a hold time out](bug-holds-queue-for-a-lock.md) | fixed |
+| [One header of over 16 KiB ended its whole connection](bug-large-header.md) | fixed up to 64 KiB |
+| [Late nodes passed for a full link, and a large site could not measure a real one](bug-late-nodes-fill-a-link.md) | fixed in the simulation, after `finalize` |
 | [`--survive two-sites` on a prefix did not cover its leases](bug-leases-outside-the-policy.md) | fixed |
 | [Error correction stayed off after a route got longer](bug-longer-route.md) | fixed |
+| [A leader whose large packets were lost stopped every site's writes](bug-lost-large-packets.md) | fixed on Linux |
 | [Once a listed site had gone, any bound was accepted for its prefix](bug-lost-site-excuses-policies.md) | fixed |
+| [One machine's damage stopped a group, after a snapshot had copied it](bug-majority-with-one-damage.md) | fixed in part; marked |
 | [After a damaged row was put again, every incremental backup failed](bug-mended-row-stops-incrementals.md) | fixed |
+| [A merge kept a group on a goal that it could not reach](bug-merge-keeps-a-short-goal.md) | fixed |
 | [The benchmark blamed the store for its own delay when a site was cut off](bug-one-pacer.md) | fixed |
+| [One client's scans filled the queue that all share](bug-one-queue-of-scans.md) | fixed |
 | [One user could take all of a node's watches, places for locks, or memory](bug-one-user-takes-all.md) | fixed |
+| [One watch could stop or delay others](bug-one-watch-delays-others.md) | open for a client that reconnects; marked |
+| [One write under many watches froze a node](bug-one-write-freezes-watches.md) | fixed |
 | [A returning learner never caught up while heavy writes lasted](bug-outrun-snapshots.md) | fixed |
 | [Quotas missed some writes, and refused `Proclaim`](bug-outside-quotas.md) | fixed |
 | [A cut-off leader overwrote a survivor's last copy of a write](bug-overwritten-before-the-seal.md) | fixed |
 | [A small page was refused because of values that were not in it](bug-page-beside-large-values.md) | fixed |
 | [Catching up erased the node's own copy of keys that had yet to be sent](bug-piece-erases-the-rest.md) | fixed |
+| [`policy set`, `nodes --wait` and `/readyz` succeeded before they were true](bug-ready-too-soon.md) | fixed |
+| [A reboot beside a dead site stops every key](bug-reboot-beside-a-dead-site.md) | open; marked |
 | [`recover` dropped an acknowledged new user, and made changes that had been refused](bug-recover-drops-changes.md) | fixed |
 | [For one rotten bit, `recover` chose a stale replica](bug-recover-passes-over-a-damaged-replica.md) | fixed |
 | [Refused calls kept root from revoking their sender](bug-refused-changes.md) | fixed |
+| [Renewals of leases that do not exist ended another user's](bug-renewals-of-ended-leases.md) | fixed |
 | [A connection that only renewed leases was closed](bug-renewing-stranger.md) | fixed |
+| [A node that came back was rebuilt on its neighbours all the same](bug-repair-outlives-return.md) | fixed |
+| [A repair filled a lost node's neighbours while its empty replacement waited](bug-repair-skips-the-replacement.md) | fixed for a replacement of the same name |
+| [A replay over a damaged row lost acknowledged writes](bug-replay-loses-write.md) | fixed; the group can still need `recover` |
 | [A restore dropped some settings, and said nothing](bug-restore-drops-fields.md) | fixed |
 | [A restored lease ended while it was being renewed](bug-restore-ends-renewed-lease.md) | fixed |
 | [A restore could end without its leased keys](bug-restore-loses-leased-keys.md) | fixed |
+| [A restore lowered the cluster's `--survive` in silence](bug-restore-lowers-survive.md) | fixed |
 | [A successful restore took history from others](bug-restore-takes-history.md) | fixed |
 | [A recovery could lose part of a restore, and serve the rest](bug-restore-torn-by-recovery.md) | fixed |
+| [A node that returned to a full disk ran out of room, or never became ready](bug-return-to-a-full-disk.md) | fixed |
 | [A voter's return stopped the other sites' writes](bug-returning-voter.md) | fixed |
+| [A call's waits added up to more than its timeout](bug-rules-add-to-timeout.md) | fixed, but for holds, `Lock` and `Campaign` |
 | [A saturated leader could not be relieved](bug-saturated-leader.md) | fixed |
+| [A change of leader had a whole snapshot sent twice](bug-second-snapshot.md) | fixed |
+| [The shipped image could not be built, restore, or reach S3](bug-shipped-image.md) | fixed, but for a pod's `CAP_SYS_NICE` |
 | [A short file of values, or a damaged place, stopped the node](bug-short-values-file.md) | fixed |
 | [A blank `certs:` meant no TLS, and a damaged authority was skipped](bug-silent-certificates.md) | fixed |
 | [A restart after a crash took 55 s, or 1.3 times the node's memory](bug-slow-replay.md) | fixed |
+| [A node that was killed at night took 7 to 11 s to open its store](bug-slow-restart.md) | fixed |
+| [A sold-out counter with cancellations was slow, and refused bookings](bug-sold-out-counter.md) | fixed, but for two such counters in different groups; marked |
+| [Splitting empty tables overloaded a large cluster](bug-splitting-a-large-cluster.md) | fixed for groups that are scattered |
 | [A clean stop cut off an answer on a slow link](bug-stop-cuts-an-answer.md) | fixed |
 | [`groups` said "switching" for as long as a site was down](bug-switching-in-an-outage.md) | fixed |
 | [Writes were slowed to replace a learner's disk behind a thin link](bug-thin-learner-replacement.md) | fixed |
 | [`LeaseTimeToLive` said too little behind a cut link, and after an outage](bug-time-to-live.md) | fixed |
 | [The manual's recipes said "no room" and then booked, or "done" with nothing applied](bug-unfenced-refusal.md) | fixed |
+| [Damage that no row's checksum shows](bug-unsummed-damage.md) | fixed for logged transactions and their outcomes; the rest is marked |
 | [A replica that was added again got no snapshot for over a minute](bug-wait-for-repeats.md) | fixed |
 | [After a recovery, a write could act on a key whose lease had just ended](bug-write-meets-an-orphan.md) | fixed |
 | [A user's waiting writes put off its own revocation](bug-writes-delay-revocation.md) | fixed |
@@ -105,13 +117,13 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A restricted user's lease ended if its client moved while its check could not be made](bug-first-check-in-an-outage.md) | fixed in part | `TestARenewedLeaseOutlastsAnOutageOfItsChecksThoughItsClientMoves`, `TestAnOutageOfItsIndexAloneDoesNotCountAgainstALease`; `TestALeaseIsRenewedInAnOutageByARightThatIsNewerThanItsConfinedKey`, marked |
 | [An unfinished restore holds up locks, watches and backups outside its prefix](bug-beside-a-restore.md) | fixed, but for a restore that is running | `TestAnUnfinishedRestoreHoldsNoLockOutsideItsPrefix`, `TestAnUnfinishedRestoreHoldsUpNoEventOutsideItsPrefix`, `TestAnAbandonedRestoreBreaksNoChainOfBackups` |
 | [The client's own Mutex and Election can have two holders](bug-client-recipes.md) | open | `TestAClientsMutexThatHasLostItsPlaceDoesNotPassOthers`, marked |
-| [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | open | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`, marked; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves`, marked |
+| [Writes that exceed a slow link can wait 4 to 8 s, where 3 are promised](bug-excess-waits.md) | fixed | `TestWritesThatExceedALinkWaitOnlyThreeSeconds`; `TestAnExcessWritesWaitsDoNotAddUpWhenItsLeaderMoves` |
 | [On slow disks a replica fell seconds behind its own log, and writes were refused](bug-prefetch-convoy.md) | fixed | `TestDisksThatAreSlowHoweverLittleTheyWriteHaveNothingRefused` |
-| [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | open for locks that cannot be shared | `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut`, marked |
+| [Waits for locks add up along chains of transactions](bug-lock-backlog.md) | fixed for chains, and open for queues | `TestWaitsForExclusiveLocksDoNotAddUpWhileALinkIsCut`; `TestHotKeysHoldNobodyUpThoughCommitsAreSlow`, marked |
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open; fixed for renewals | `TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp`, `TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader`; `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
 | [A reaper took another's progress for a stop, and repeated its work](ending-leases.md#a-reaper-took-anothers-progress-for-a-stop) | fixed | `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
-| [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
+| [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill` |
 | [A restart after a crash took 71 s](store-tuning.md#a-restarts-work) | fixed | `upkeep`'s script `checkpoint` |
 | [History never expired on a node that restarted often](store-tuning.md#history-across-restarts) | fixed | `upkeep`'s script `restarts` |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |
@@ -125,7 +137,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [Without TLS, anybody could join a protected cluster](bug-auth-without-tls.md) | fixed in part | `TestWithoutTLSAStrangerCannotJoinAProtectedCluster`; `TestWithoutTLSAProtectedNodeTakesNoStrangerForAPeer`, marked |
 | [Behind a deep queue, requests fail although the traffic fits the link](bug-deep-queue.md) | fixed in part | `TestScansBehindADeepQueueFailNoRequest`; `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest`, marked |
 | [The failover of many groups fed on itself when processors were short](bug-election-storm.md) | fixed in part | `TestElectionsTakeNoLongerThanTheirWork`; `TestEveryKeyIsServedInTimeWhenANodeWithThousandsOfGroupsFails`, marked |
-| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestLeasesEndInTimeBesideARevocationThatCannotFinish`; `TestALeaseGrantedBetweenSlowPollsEndsInTime`; `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow`, marked |
+| [One row that could not be read stopped other leases from expiring](bug-expiry-stalls.md) | fixed in part | `TestLeasesEndInTimeBesideARevocationThatCannotFinish`; `TestALeaseGrantedBetweenSlowPollsEndsInTime`; `TestALeaseNextToALockedOneEndsInTimeThoughPollsAreSlow` |
 | [Leases end late while sites are down](bug-dead-sites-turns.md) | fixed | `TestLeasesEndInTimeWhileTwoOfFiveSitesAreDown` |
 | [A node that could send but not hear delayed a revocation](bug-deaf-revocation.md) | fixed | `TestANodeThatHearsNoAnswerSeemsToTakeNoLaterLease`; `TestAChangeWaitsNoLongerThanWasPromisedForANodeThatCannotHear` |
 | [The end of a lease of 200,000 keys stalled every node, and ended renewed leases](ending-leases.md) | fixed | `TestALargePrepareIsFoundOnceByAWriteOfTheSameKeys`, `TestOneReaperDeletesALargeLeaseInPieces` |
