@@ -194,3 +194,17 @@ func TestLargeGroupsAreMovedWhileADeadSiteBlocksTheirMerges(t *testing.T) {
 	s.expectSmallSnapshots()
 	s.expectRows(5)
 }
+
+// The split would need the very voter that it is for, so its snapshot does not wait for one.
+func TestALargeGroupThatNeedsItsLaggingVoterWaitsForNoSplit(t *testing.T) {
+	t.Parallel()
+	s := withRanges(t, 1, 1, 1)
+	reconnect := s.leaveBehind(3)
+	s.sever(2)
+	reconnect()
+	offers := 0
+	s.tally(&offers, snapshotOffers, 3)
+	if s.sleep(1500 * time.Millisecond); offers == 0 {
+		t.Error("no snapshot has been offered")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/clock"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/event"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/liveness"
 )
 
 // This file has a leader bring up to date a follower that its log cannot help.
@@ -15,8 +16,8 @@ import (
 // same need, and does likewise once the follower is ready for more. The controller merges the pieces as they arrive.
 // These are ordinary splits, snapshots and merges, so safety rests on nothing here.
 
-// divideTimeout is how long a leader waits for such a split. The group may be unable to commit one without that very
-// follower, and is then sent whole.
+// divideTimeout is how long a leader waits for such a split. The group is then sent whole, as it is at once if it
+// cannot commit one without that very follower.
 const divideTimeout = 3 * time.Second
 
 // A division is a leader's attempt to split off its group's first piece.
@@ -46,7 +47,7 @@ func (rep *localReplica) divide(to plan.NodeID) (wait bool) {
 			return false
 		}
 		if sh.supplier.Backlogged(to) {
-			return true
+			return !rep.stalledWithout(to)
 		}
 		*d = division{key: key, since: now}
 		sh.output.Report(event.Event{Kind: event.SplitChosen, Group: state.ID, Peer: to, Reason: "copying"})
@@ -55,5 +56,11 @@ func (rep *localReplica) divide(to plan.NodeID) (wait bool) {
 	if rep.replica.Steering().Split(d.key) {
 		sh.host.Dividing(state.ID, d.key)
 	}
-	return now.Sub(d.since) < divideTimeout
+	return now.Sub(d.since) < divideTimeout && !rep.stalledWithout(to)
+}
+
+// stalledWithout reports whether a voter is needed for the split itself, because too many of the others are down.
+func (rep *localReplica) stalledWithout(voter plan.NodeID) bool {
+	p, peers := rep.state().Plan, rep.shard.view.Peers
+	return p.Votes(voter) && !p.Quorate(func(id plan.NodeID) bool { return id != voter && peers.Health(id) != liveness.Down })
 }
