@@ -468,6 +468,7 @@ func (c sketchReplica) Lag(id plan.NodeID) (time.Duration, bool) {
 }
 
 func (c sketchReplica) BetterLean(plan.NodeID) bool { return false }
+func (c sketchReplica) HasData(plan.NodeID) bool    { return true }
 
 func (c sketchReplica) Owed(plan.NodeID) int64 { return 0 }
 
