@@ -16,10 +16,13 @@ A call that it cuts short gets "request timed out", whatever its step has said, 
 The timer runs 250 ms over if the node holds the rules on arrival. Otherwise it would beat the transaction's own timeout by microseconds, and turn every "no leader", which is safe to resend, into an unknown outcome.
 Handing the deadline to the coordinator would need no such margin, but every step that cleans up after a cancelled call would have to shed it again.
 
-**Cost.** A request that would have succeeded late now times out. Plain gets and writes, which a session answers by itself, run no new code. Other calls have a timer and two contexts more; that was not measured.
+**That was not all.** With that timer alone, the case still had 11 of 26,518 requests over 10 s. The eight that were printed were plain transactions across groups, which do not pass the gate.
+When a busy group turned a prepare away, the coordinator gave the refusals that withdraw the attempt 4 s of their own. They now keep to the transaction's deadline, as those of a write in one group did. The attempt is then recovered with no client waiting.
+
+**Cost.** A request that would have succeeded late now times out, and a late "too many requests" becomes an unknown outcome. Plain gets and writes, which a session answers by itself, run no new code. Other calls have a timer and two contexts more; that was not measured.
 
 **Tests,** in `etcdapi`: `TestTheStepsOfACallHaveOneTimeoutBetweenThem`, `TestAWaitForTheRulesAddsNothingToARequestsTimeout` and `TestAWaitForTheRulesAddsNothingToAStreamsTimeout`.
-`TestACallThatIsLongByNatureOutlastsTheTimeout` and `TestATransactionThatRunsOutOfTimeStillSaysThatItWasNotApplied` fail if the timer does too much.
+`TestACallThatIsLongByNatureOutlastsTheTimeout` and `TestATransactionThatRunsOutOfTimeStillSaysThatItWasNotApplied` fail if the timer does too much. The withdrawal has `txn/testdata/withdraw-late`.
 
 **What is left,** by reading.
 

@@ -102,7 +102,9 @@ func (a *attempt) whyNotRetry(found tally) error {
 // group turns out to have prepared, the attempt has committed.
 func (a *attempt) withdraw(why error) {
 	c := a.c
-	c.poll(c.refusals(a.id, a.all, new(c.tickets.ticket(a.id))), func(found tally, err error) {
+	job := c.refusals(a.id, a.all, new(c.tickets.ticket(a.id)))
+	job.Deadline = min(job.Deadline, a.op.deadline) // the client is waiting; the attempt's recovery is not
+	c.poll(job, func(found tally, err error) {
 		if err != nil {
 			a.undecided(kv.ErrUnknown)
 		} else {
