@@ -82,6 +82,6 @@ Fifteen real nodes played the night on a disk [held to 170 MB/s](cost-of-moves.m
 | before | 18,400, 18,900 | 182, 182 | 11, 21 |
 | with this, and [a window that is patient for longer](cost-of-moves.md#what-each-change-gains) | 15,200, 19,500 | 27, 28 | 4, 5 |
 
-**What is left.** The aim was a 99th percentile under 1 s, and that is missed. The window's own target is a mean of 450 ms, and the first 4 s of an overload count as a burst.
+**What was left,** until [a later fix](bug-overload-delays.md). The aim was a 99th percentile under 1 s, and that is missed. The window's own target is a mean of 450 ms, and the first 4 s of an overload count as a burst.
 
 **In the history.** The short wait in a standing line came with c0102212. It lost, and 3057fe40 took it out.

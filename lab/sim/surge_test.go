@@ -23,6 +23,7 @@ type surgeOutcomes struct {
 	served           Tally
 	refused, unknown int
 	inFirst          int // served by the first group
+	slow             int // served after over a second
 }
 
 // A timedClient is a client that leaves at a deadline.
@@ -79,6 +80,9 @@ func (s *surge) send(txn *kv.Txn) {
 			switch {
 			case client.Err() == nil && err == nil:
 				s.served.add(Tally{Operations: 1, Total: s.now - began, Longest: s.now - began})
+				if s.now-began > time.Second {
+					s.slow++
+				}
 				if txn.Then[0].Span.Start < overloadKey(1) {
 					s.inFirst++
 				}
@@ -125,6 +129,29 @@ func TestWritesThatTheDisksCannotTakeAreRefused(t *testing.T) {
 	}
 	s.offer(300, 10*time.Second, 250, 1)
 	s.expectCalm(300)
+}
+
+// Twice as much is offered as the loops or the disks carry, which is about 1,700 and 660 puts a second.
+func TestWhatAnOverloadAcceptsIsAnsweredWithinASecond(t *testing.T) {
+	t.Parallel()
+	for limit, peak := range map[string]int{"loops": 1700, "disks": 660} {
+		t.Run(limit, func(t *testing.T) {
+			t.Parallel()
+			s := startSurge(t, 10*time.Second)
+			if limit == "loops" {
+				s.scenario.cpuCost = 40
+			} else {
+				for _, m := range s.machines {
+					m.perKiB = time.Millisecond
+				}
+			}
+			s.offer(peak/2, 3*time.Second, peak/3, 0)
+			s.offer(2*peak, 10*time.Second, peak/2, 0)
+			if s.offer(2*peak, 8*time.Second, peak*9/10, 0); 100*s.slow > s.served.Operations {
+				t.Errorf("%d of %d puts took over a second", s.slow, s.served.Operations)
+			}
+		})
+	}
 }
 
 // A tenth of the puts are for a group that needs one of two such disks, so most writes at each node are quick.

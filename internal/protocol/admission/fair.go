@@ -54,7 +54,8 @@ func (d Demand) line() uint64 {
 // A FairQueue admits the requests of one node's clients, so that the cost of those running stays within a window.
 //
 // The rest wait in lines, which are served equal amounts of cost, by self-clocked fair queueing. A line that has less
-// than a small share of the window running does not wait at all.
+// than a small share of the window running does not wait at all. One that has more than will ever be served is served from
+// its end: see journal/bug-overload-delays.md.
 type FairQueue[T any] struct {
 	node   *Controller
 	window window
@@ -96,6 +97,15 @@ type line[T any] struct {
 	excess          float64       // the share of its requests that have lately been refused
 	index           int           // in FairQueue.waiting
 	stranded        bool
+	newestFirst     bool // some will be refused in any order, so those that are served need not wait
+}
+
+// next returns the index of the request that is to be served next.
+func (l *line[T]) next() int {
+	if l.newestFirst {
+		return len(l.seats) - 1
+	}
+	return 0
 }
 
 // NewFairQueue returns an empty queue.
@@ -118,6 +128,9 @@ func (q *FairQueue[T]) Enter(seat *Seat[T], request T, d Demand) bool {
 	invariant.Check(seat.holders == 0, "a seat is entered only while nobody holds it")
 	l := q.lineOf(d)
 	*seat = Seat[T]{request: request, line: l, since: q.node.clock.Now(), before: d.Waited, cost: d.Cost()}
+	if !d.Stranded {
+		q.window.flood.came += seat.cost
+	}
 	if len(q.waiting) == 0 && q.fits(seat) || q.light(l, q.chargeFor(seat)) {
 		q.start(seat)
 		return true
@@ -203,20 +216,26 @@ func (q *FairQueue[T]) Release(c *Seat[T], succeeded bool) {
 	if succeeded {
 		q.window.succeed(c.cost, q.node.clock.Since(c.since))
 	}
-	if c.holders--; c.holders == 0 && c.charge > 0 {
+	if c.holders--; c.holders > 0 {
+		return
+	}
+	if q.window.flood.ended += c.cost; c.charge > 0 {
 		q.discharge(c)
 	}
 }
 
 // Next admits the request whose turn it is, if there is room for it.
 func (q *FairQueue[T]) Next() (request T, ok bool) {
-	if len(q.waiting) == 0 || !q.fits(q.waiting[0].seats[0]) {
+	if len(q.waiting) == 0 {
 		return request, false
 	}
 	l := q.waiting[0]
+	if !q.fits(l.seats[l.next()]) {
+		return request, false
+	}
 	q.turn = l.turn
 	l.excess -= l.excess / excessMemory
-	c := q.pop(l)
+	c := q.pop(l, l.next())
 	q.start(c)
 	q.reorder(l)
 	return c.request, true
@@ -230,10 +249,14 @@ func (q *FairQueue[T]) reorder(l *line[T]) {
 	}
 }
 
-// pop removes a line's first request, and leaves the next one its turn.
-func (q *FairQueue[T]) pop(l *line[T]) *Seat[T] {
-	c := l.seats[0]
-	l.seats[0], l.seats, l.queued = nil, l.seats[1:], l.queued-c.cost
+// pop removes a line's first or last request, and leaves the next one its turn.
+func (q *FairQueue[T]) pop(l *line[T], i int) *Seat[T] {
+	c := l.seats[i]
+	if l.seats[i], l.queued = nil, l.queued-c.cost; i == 0 {
+		l.seats = l.seats[1:]
+	} else {
+		l.seats = l.seats[:i]
+	}
 	if len(l.seats) == 0 {
 		heap.Remove(&q.waiting, l.index)
 	}
@@ -262,7 +285,7 @@ func (q *FairQueue[T]) Evict(others ...*FairQueue[T]) (request T, ok bool) {
 	if longest.queued == 0 {
 		return request, false
 	}
-	return owner.pop(longest).request, true
+	return owner.pop(longest, 0).request, true
 }
 
 // Tick adjusts the window, and returns the requests that are refused for having waited too long.
@@ -288,13 +311,8 @@ func (q *FairQueue[T]) Tick() (refused []T) {
 		}
 	}
 	for _, l := range slices.Clone(q.waiting) {
-		for len(l.seats) > 0 && now.Sub(l.seats[0].since)+l.seats[0].before > q.patience(l) {
-			q.refuseLate(l)
-			refused = append(refused, q.pop(l).request)
-		}
-		if len(l.seats) > 0 && q.window.pressed() {
-			refused = q.refuseAtLimits(l, refused)
-		}
+		refused = q.refuseOverdue(l, refused)
+		l.newestFirst = q.refusing(l) || q.long(l) && q.window.flood.likely()
 	}
 	for key, l := range q.lines {
 		inDebt := l.owes > q.turn && len(q.waiting) > 0
@@ -318,10 +336,12 @@ func (q *FairQueue[T]) refuseLate(l *line[T]) {
 	}
 }
 
-// refuseAtLimits removes the requests that have waited past their limits, wherever they are in a line.
-func (q *FairQueue[T]) refuseAtLimits(l *line[T], refused []T) []T {
+// refuseOverdue removes the requests that may wait no longer, wherever they are in a line.
+func (q *FairQueue[T]) refuseOverdue(l *line[T], refused []T) []T {
+	now, patience, pressed := q.node.clock.Now(), q.patience(l), q.window.pressed()
 	l.seats = slices.DeleteFunc(l.seats, func(c *Seat[T]) bool {
-		late := c.allowed != 0 && q.node.clock.Since(c.since) > q.limit(l, c.allowed)
+		waited := now.Sub(c.since)
+		late := c.before+waited > patience || pressed && c.allowed != 0 && waited > q.limit(l, c.allowed)
 		if late {
 			q.refuseLate(l)
 			l.queued, refused = l.queued-c.cost, append(refused, c.request)
@@ -346,25 +366,30 @@ func (q *FairQueue[T]) limit(l *line[T], allowed time.Duration) time.Duration {
 // patience returns how long any request may wait in a line. A burst gets all that it has.
 func (q *FairQueue[T]) patience(l *line[T]) time.Duration {
 	timeout := q.node.knobs.Timeout
+	stands := q.stands(l, timeout)
 	switch {
-	case !q.stands(l, timeout):
-		return q.node.patience()
-	case l.excess > swampedShare && q.window.pace == nil:
+	case stands && l.excess > swampedShare, q.long(l) && q.window.flood.sure():
 		return timeout / 64
+	case stands:
+		return timeout / 8
 	}
-	return timeout / 8
+	return q.node.patience()
 }
 
 // stands reports whether a line is no burst to a request with some timeout: it is long, and has stood for half of that
-// time behind a pressed window. Waiting in it then only adds latency. A short line is likely to be a few workers that
-// each await their answer, and so send no more than is served. But refusals shorten a long line, and may empty it, so that goes
-// on standing for as long as they go on.
+// time. Waiting in it then only adds latency. But refusals shorten a long line, and may empty it, so that goes on standing
+// for as long as they go on.
 func (q *FairQueue[T]) stands(l *line[T], timeout time.Duration) bool {
-	if q.window.pace != nil {
-		return false // batch work minds a refusal more than a wait
-	}
-	stood := len(l.seats) > longLine && q.node.clock.Since(l.since) > timeout/2
-	return (stood || q.node.clock.Now() < l.standsUntil) && q.window.pressed()
+	return q.long(l) && q.node.clock.Since(l.since) > timeout/2 || q.refusing(l)
+}
+
+// long reports whether many wait in a line, behind a window that sheds. A short line is likely to be a few workers that
+// each await their answer, and so send no more than is served.
+func (q *FairQueue[T]) long(l *line[T]) bool { return len(l.seats) > longLine && q.window.sheds() }
+
+// refusing reports whether a line has lately been long, and has been refused ever since.
+func (q *FairQueue[T]) refusing(l *line[T]) bool {
+	return q.node.clock.Now() < l.standsUntil && q.window.sheds()
 }
 
 // turns is a heap of lines, by their turns.

@@ -11,8 +11,8 @@ import (
 
 type request struct {
 	Demand
-	seat      Seat[*request]
-	startedAt clock.Instant
+	seat              Seat[*request]
+	sentAt, startedAt clock.Instant
 }
 
 // A rig is a queue with the limits of production, before a server that works in order of arrival.
@@ -33,7 +33,7 @@ func (r *rig) begin(q *request) { q.startedAt, r.started = r.clock.Now(), append
 
 func (r *rig) send(n int, d Demand) (last *request) {
 	for range n {
-		if last = (&request{Demand: d}); r.Enter(&last.seat, last, d) {
+		if last = (&request{Demand: d, sentAt: r.clock.Now()}); r.Enter(&last.seat, last, d) {
 			r.begin(last)
 		}
 	}
@@ -126,7 +126,7 @@ func TestTheWindowHoldsLatencyAtAnyCapacity(t *testing.T) {
 			r.send(4*perStep, Demand{Connection: 1})
 			r.send(1, Demand{Connection: 2})
 			r.advance(step)
-			if len(r.started) < perStep || i < 400 && len(r.refused) > 0 {
+			if len(r.started) < perStep || i < 199 && len(r.refused) > 0 {
 				t.Fatalf("at %d a step, the server was left idle, or a burst was refused", perStep)
 			}
 			for range perStep {
@@ -136,7 +136,7 @@ func TestTheWindowHoldsLatencyAtAnyCapacity(t *testing.T) {
 			}
 		}
 		light := slices.ContainsFunc(r.refused, func(q *request) bool { return q.Connection == 2 })
-		if longest > 3*targetDelay/2 || len(r.refused) == 0 || light {
+		if longest > 3*leastTarget/2 || len(r.refused) == 0 || light {
 			t.Errorf("at %d a step: up to %v, and %d refused; the light client's too: %v", perStep, longest, len(r.refused), light)
 		}
 	}
@@ -150,7 +150,7 @@ func TestARisingLoadThatIsServedInTimeNeverWaits(t *testing.T) {
 		if r.send(1+i/4, Demand{}).startedAt == 0 {
 			t.Fatalf("a request had to wait, with %d running", len(r.started))
 		}
-		for r.advance(10 * time.Millisecond); r.clock.Since(r.started[0].startedAt) > targetDelay*2/3; {
+		for r.advance(10 * time.Millisecond); r.clock.Since(r.started[0].startedAt) > leastTarget*2/3; {
 			r.finishOne()
 		}
 	}
@@ -167,5 +167,44 @@ func TestWorkersThatAwaitTheirAnswersAreNotRefused(t *testing.T) {
 	}
 	if len(r.refused) > 0 {
 		t.Errorf("%d were refused", len(r.refused))
+	}
+}
+
+// serve offers so many requests in each step of 10 ms, and finishes up to so many. It returns how long those had waited in line.
+func (r *rig) serve(length time.Duration, offered, finished int) (waits []time.Duration) {
+	const step = 10 * time.Millisecond
+	for range length / step {
+		r.node.gate.HearStrain(true)
+		r.send(offered, Demand{})
+		r.advance(step)
+		for i := 0; i < finished && len(r.started) > 0; i++ {
+			q := r.finishOne()
+			waits = append(waits, q.startedAt.Sub(q.sentAt))
+		}
+	}
+	return waits
+}
+
+func TestTheRequestsThatAFloodLetsInHardlyWait(t *testing.T) {
+	r := newRig()
+	r.serve(3*time.Second, 40, 50)
+	waits := r.serve(10*time.Second, 150, 50)
+	slices.Sort(waits)
+	if p99 := waits[len(waits)*99/100]; p99 > leastTarget || len(waits) < 50_000*9/10 {
+		t.Errorf("%d were served, and the slowest 1%% had waited for %v", len(waits), p99)
+	}
+}
+
+func TestNeitherAStallNorABurstIsTakenForAFlood(t *testing.T) {
+	for name, trouble := range map[string]func(*rig){
+		"stall": func(r *rig) { r.serve(2*time.Second, 30, 0) },
+		"burst": func(r *rig) { r.serve(500*time.Millisecond, 150, 50) },
+	} {
+		r := newRig()
+		r.serve(3*time.Second, 30, 50)
+		trouble(r)
+		if r.serve(10*time.Second, 30, 50); len(r.refused) > 0 {
+			t.Errorf("%d were refused after a %s", len(r.refused), name)
+		}
 	}
 }

@@ -10,7 +10,9 @@ import (
 const (
 	// targetDelay is how long a round of work may spend in queues, on average, beyond the longest round trip.
 	// Queues lengthen the measured round trips too, so those count only up to longestTrip.
-	targetDelay, longestTrip = 250 * time.Millisecond, 200 * time.Millisecond
+	targetDelay, longestTrip = 150 * time.Millisecond, 200 * time.Millisecond
+	// leastTarget leaves time for a slow disk or a pause, where the round trips are short.
+	leastTarget = 250 * time.Millisecond
 	// backlogTarget is how long writes may take, on average, whatever they wait for. A window with that target learns
 	// the effect of its changes later, so it changes backlogScale times as slowly. That also leaves a leader time to escape a full link.
 	backlogTarget, backlogScale = 2 * time.Second, 4
@@ -44,6 +46,7 @@ type window struct {
 	finished   int     // the cost of the rounds that have succeeded since the last review
 	goodput    float64 // that, each second, on average
 	open       float64 // the share of the headroom that may be used
+	flood      flood
 	reviewedAt clock.Instant
 }
 
@@ -54,7 +57,7 @@ func (w *window) target() time.Duration {
 	if w.patient() {
 		return backlogTarget
 	}
-	return targetDelay + min(w.node.farthest, longestTrip)
+	return max(targetDelay+min(w.node.farthest, longestTrip), leastTarget)
 }
 
 // pressed reports whether there is a sign that slow requests are queueing. Without one they may be waiting for a group
@@ -65,6 +68,9 @@ func (w *window) pressed() bool {
 	}
 	return w.pace != nil || w.node.anyStrained()
 }
+
+// sheds reports whether it is better to refuse an excess early. Batch work minds a refusal more than a wait.
+func (w *window) sheds() bool { return w.pace == nil && w.pressed() }
 
 // succeed takes in a round of work, and the time since its request began.
 func (w *window) succeed(cost int, took time.Duration) {
@@ -98,6 +104,7 @@ func (w *window) due() bool { return w.node.clock.Since(w.reviewedAt) >= reviewI
 // cost alone would take a rising load for a slow one, since goodput lags behind it.
 func (w *window) review(running int, age time.Duration) {
 	elapsed := w.node.clock.Since(w.reviewedAt)
+	w.flood.review(elapsed)
 	step := float64(elapsed)
 	if w.patient() {
 		step /= backlogScale
@@ -110,9 +117,21 @@ func (w *window) review(running int, age time.Duration) {
 	}
 	w.strict = w.backlog && w.node.anyBacklogged() && (w.strict || w.pressed() || 4*age > backlogTarget)
 	if w.pressed() && float64(running) > w.earned() && 2*age > w.target() {
+		if !w.patient() { // to close the part that is not used would change nothing
+			w.open = min(w.open, (float64(running)-w.earned())/float64(w.node.knobs.Headroom))
+		}
 		w.open = max(w.open*math.Exp2(-step/float64(halfLife)), leastOpen)
 	} else {
-		w.open = min(w.open+step/float64(reopenTime), 1)
+		w.open = min(w.open+w.reopening()*step/float64(reopenTime), 1)
 	}
 	w.finished, w.succeeded, w.slowly, w.reviewedAt = 0, 0, 0, w.node.clock.Now()
+}
+
+// reopening returns the share of the headroom that comes back in reopenTime. While nodes or disks are short, that is
+// only as much as has been earned, or a slow node's window would soon hold seconds of work again.
+func (w *window) reopening() float64 {
+	if !w.pressed() || w.patient() {
+		return 1
+	}
+	return min(max(w.earned()/float64(w.node.knobs.Headroom), leastOpen), 1)
 }
