@@ -76,4 +76,6 @@ The cores were taken by real-time processes, 6 ms at a time. That node led only 
 - **A node that is away for 32 s is rebuilt on its neighbours.** Leaders chose new nodes for 14 of its replicas as `lost`. Rotterdam's nodes were sent 7 GB of snapshots in the next two minutes, nearly all to those neighbours, and five snapshots were abandoned in the whole run. The night took 126 ms meanwhile. [Since fixed](bug-repair-outlives-return.md).
 - **A rolling restart holds requests for up to 4.1 s** in the restarted node's own site, mostly just after it starts. Other sites' slowest were over 2 s in four of the 149 seconds. It also moved 7.7 GB. Neither was traced, and [a later build](bug-slow-restart.md) held none for 2 s on one machine.
 - **A site that is cut off can stop reading from its clients.** Of Rotterdam's failures, 274,684 were "not sent: the node is behind with its reading", and only 8,840 "no leader". So clients that could go to another site are not told to. They failed for about 6 s after the healing.
+  **Later:** that count is of each operation's last error. The generator repeats "no leader" four to eight times a second for 10 s, with no budget, so by arithmetic it sent that site about 500,000 requests a second, and "not sent" is what ends an operation.
+  On one machine, a node that was cut off told a client that does not repeat "no leader" in a median of 1 ms, and kept up with 12,000 a second. It was not rerun at full size, and the generator is unchanged.
 - **The first 20 s of a day can be slow.** At twice the rate one site's mean was 574 ms in the twelfth second, which is partly why that day took 24 ms against the older build's 16. Its hosts also withheld more. Whether [dealing the writes](dealing-writes.md) is the cause was not traced.

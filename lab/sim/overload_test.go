@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
+	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
 // An overloadScript is five slow nodes in five regions, with 1,000 groups. A light client, on a connection of its own, puts
@@ -196,5 +197,31 @@ func TestAGroupThatIsDownIsNoSignOfOverload(t *testing.T) {
 	failed, longest := s.steadyWrites(1, 10, 5000, s.now+10*time.Second)
 	if s.sleep(15 * time.Second); *failed > 0 || *longest > bound/2 {
 		t.Errorf("%d puts to the healthy group failed, and the longest took %v", *failed, *longest)
+	}
+}
+
+// A read gets no answer from its replica while the nodes are short of time. Its group has a leader, unless most of it is down.
+func TestAReadThatRunsOutOfTimeInAnOverloadIsNotToldOfAnOutage(t *testing.T) {
+	t.Parallel()
+	for want, down := range map[error]plan.Nodes{kv.ErrOverloaded: nil, kv.ErrUnavailable: {4, 5}} {
+		s := newScript(t, 1, 1, 1, 1, 1)
+		s.systemOn(1, 2, 3)
+		s.quorum(1, 2, 3)
+		s.cutAt(2)
+		s.placeGroup(keyName(2), 4, 5, 3)
+		for _, id := range down {
+			s.crash(s.byID[id])
+		}
+		s.network.censor(func(_ *machine, m wire.Message) bool {
+			request, ok := m.(*wire.Request)
+			return ok && request.Reads() != nil && request.Body.Footprint().All.Touches(keys.Point(keyName(2)))
+		})
+		s.byID[1].busyTill = s.now + time.Minute
+		var got error
+		get := kv.Op{Span: keys.Point(keyName(2)), Query: new(kv.Query)}
+		s.byID[1].process.request(&kv.Txn{Then: []kv.Op{get}}, func(_ kv.Result, err error) { got = err })
+		if s.sleep(10 * time.Second); got != want {
+			t.Errorf("with nodes %v down, the read ended with: %v", down, got)
+		}
 	}
 }

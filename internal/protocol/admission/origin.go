@@ -28,3 +28,6 @@ func (g *Gate) Window(w Wait, queuesThere bool) Verdict {
 // Contended decides on another attempt at a transaction whose last one lost to others, given how long it has left
 // to be worth trying.
 func (g *Gate) Contended(left time.Duration) Verdict { return g.refuseIf(left < 0, Contention) }
+
+// Late decides whether a request that has run out of time, while its group was up, is put down to overload.
+func (g *Gate) Late() Verdict { return g.refuseIf(g.node.anyStrained(), Overload) }

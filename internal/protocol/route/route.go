@@ -473,8 +473,10 @@ func (r *Router) Tick() {
 		case p.over || job.over:
 		case job.Caller != nil && job.Caller.Err() != nil:
 			r.finish(job, ErrTimeout)
-		case now > job.Deadline || (!r.Peers.Connected() && keys.Users.Contains(p.span.Start)):
+		case !r.Peers.Connected() && keys.Users.Contains(p.span.Start):
 			r.finish(job, ErrTimeout)
+		case now > job.Deadline:
+			r.finish(job, r.whyLate(p))
 		case p.to != 0 && (r.lost(p) || (p.nonce != 0 && r.Peers.Nonce(p.to) != p.nonce)):
 			job.waitsFrom = max(job.waitsFrom, now.Add(-p.waited)) // it has waited for a failure, and not for room
 			r.retry(p)
