@@ -1,6 +1,6 @@
 # An overload delayed the requests that it accepted
 
-**Fixed in part.** In a lasting overload of the simulation, 99% of the accepted requests are answered within a second. Its first seconds are still slow.
+**Fixed in part.** In a lasting overload of the simulation, 99% of the accepted requests are answered within a second. Its first seconds are still slow, and so are the slowest 1% on real nodes.
 
 **How it showed.** The work on [queueing delay](queueing-delay.md#overload) missed its aim: up to a quarter of the accepted writes took over 1 s.
 
@@ -13,7 +13,7 @@
 
 ## In the simulation
 
-Five nodes in five regions, with clients that send each request once. Each row is 5 or 6 s of one run, and times are of the accepted requests, in ms. The last column is of a build that also closed the patient window quickly.
+Five nodes in five regions, with clients that send each request once. Each row is 5 or 6 s of one run, and times are of the accepted requests, in ms. The figures after are of a build that also closed the patient window quickly.
 
 | limit, and peak a second | offered | before: served | median | 99% | after: served | median | 99% |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -28,7 +28,16 @@ Five nodes in five regions, with clients that send each request once. Each row i
 
 ## On real nodes
 
-REAL
+Five nodes shared three cores of a busy machine, with 25 groups. One connection to each sent puts, batches of four and gets, each once. These are single runs, and the first build has no [patience](patience.md) either.
+
+| offered a second | before: served | median | 90% | 99% | after: served | median | 90% | 99% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | 4,800 | 145 | 234 | 299 | 4,911 | 116 | 199 | 238 |
+| 14,000, its first 4 s | 7,425 | 1,107 | 2,397 | 3,139 | 8,829 | 351 | 1,476 | 2,142 |
+| 14,000, the next 6 s | 7,280 | 651 | 1,244 | 1,720 | 9,322 | 331 | 625 | 2,385 |
+| 28,000, for 6 s | 6,410 | 527 | 1,074 | 2,489 | 9,528 | 345 | 1,432 | 2,903 |
+
+**So the aim is missed there:** the median has halved, but the slowest 1% are no quicker. Some refusals came after 3.4 s, so at times the lines were not shedding. We suspect that the nodes' strain comes and goes once the queues are short, and did not trace it.
 
 Fifteen nodes on 32 cores played 42 s of the night at its full rate, with a node of Rotterdam killed after 30 s. The host withheld much of the processors, so these were overloads of varying weight.
 The builds alternated, and neither the patience nor this fix was in the first. The second also closed the patient window quickly.

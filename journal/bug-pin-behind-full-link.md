@@ -24,3 +24,5 @@ With three sites about as many fail either way, as the writes are paced to that 
 Under writes of 1.4 times its uplink, a leader left one of 150 KB a second and no write failed. It stayed behind one of 120, and 390 of some 640 failed.
 `sim.TestALeaderLeavesAnUplinkOfUnderOneMegabit` is expected to fail. With a floor of 32 KiB none failed at 120, but many still did at 70 and 100. That was not kept, since the floor guards against [false verdicts](bug-stuck-switch.md).
 With values of 400 bytes rather than 4,000, a leader that left an uplink of 150 or 200 KB a second still failed a tenth of the writes or more. That has not been traced.
+
+**[One patience](patience.md) does not help the pinned leader.** 288 of its 750 writes are still refused, since the link carries only 70% of them. To fail none, the leader would have to leave in spite of its pin.
