@@ -175,6 +175,13 @@ func (s *shedding) evenReplicas() {
 	s.even(replicas, least, +1, func(o Offload, to Neighbour) bool { return light(o, to) && o.Load.Leaders > 0 && spare(to.Load) })
 	s.even(replicas, least, +1, func(o Offload, to Neighbour) bool { return light(o, to) && o.Load.Leaders == 0 })
 	s.even(replicas, least, +1, light)
+	// That leaves the leaders to chance once the replicas are even. So an idle node passes on more, while the replicas stay so.
+	if s.Load.Idle() && !s.Busy && len(s.offloads) == 0 {
+		leaders := func(l Load) float64 { return l.Leaders }
+		s.even(leaders, max(2, uneven*s.mean.Leaders), +1, func(o Offload, to Neighbour) bool {
+			return light(o, to) && o.Load.Leaders > 0 && to.Load.Replicas-s.Load.Replicas+2*o.Load.Replicas <= least
+		})
+	}
 }
 
 // light reports whether an offload leaves its receiver with no reason to give work back.
