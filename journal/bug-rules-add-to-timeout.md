@@ -18,6 +18,7 @@ Handing the deadline to the coordinator would need no such margin, but every ste
 
 **That was not all.** With that timer alone, the case still had 11 of 26,518 requests over 10 s. The eight that were printed were plain transactions across groups, which do not pass the gate.
 When a busy group turned a prepare away, the coordinator gave the refusals that withdraw the attempt 4 s of their own. They now keep to the transaction's deadline, as those of a write in one group did. The attempt is then recovered with no client waiting.
+The case then had no request over 10 s, the checker's limit, in two runs. Both were less congested than the one before, so they prove little by themselves.
 
 **Cost.** A request that would have succeeded late now times out, and a late "too many requests" becomes an unknown outcome. Plain gets and writes, which a session answers by itself, run no new code. Other calls have a timer and two contexts more; that was not measured.
 
