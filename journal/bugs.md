@@ -28,6 +28,7 @@ Each file names its tests. Older entries that these fixes changed say so themsel
 | [In a large cluster, a node that is late is watched by everybody](bug-everybody-watches.md) | fixed in the simulation, after `finalize` |
 | [Evidence ignored the quota](bug-evidence-outside-the-quota.md) | fixed |
 | [A waiting `Lock` could be told that its session had expired](bug-expired-waiter.md) | one cause is fixed |
+| [A read that ran out of time on a starved node was told "no leader"](bug-false-no-leader.md) | fixed in part |
 | [Nine faults beside the first restores that left ordinary history](bug-first-ordinary-restores.md) | fixed |
 | [The gateway refused gzip](bug-gateway-gzip.md) | fixed |
 | [Starting a node for a recovery deleted the last copy](bug-hearsay-drops-the-last-copy.md) | fixed |
@@ -54,6 +55,7 @@ Each file names its tests. Older entries that these fixes changed say so themsel
 | [One write under many watches froze a node](bug-one-write-freezes-watches.md) | fixed |
 | [A returning learner never caught up while heavy writes lasted](bug-outrun-snapshots.md) | fixed |
 | [Quotas missed some writes, and refused `Proclaim`](bug-outside-quotas.md) | fixed |
+| [An overload delayed the requests that it accepted](bug-overload-delays.md) | fixed in part |
 | [A cut-off leader overwrote a survivor's last copy of a write](bug-overwritten-before-the-seal.md) | fixed |
 | [A small page was refused because of values that were not in it](bug-page-beside-large-values.md) | fixed |
 | [Catching up erased the node's own copy of keys that had yet to be sent](bug-piece-erases-the-rest.md) | fixed |
@@ -84,11 +86,13 @@ Each file names its tests. Older entries that these fixes changed say so themsel
 | [A restart after a crash took 55 s, or 1.3 times the node's memory](bug-slow-replay.md) | fixed |
 | [A node that was killed at night took 7 to 11 s to open its store](bug-slow-restart.md) | fixed |
 | [A sold-out counter with cancellations was slow, and refused bookings](bug-sold-out-counter.md) | fixed, but for two such counters in different groups; marked |
+| [A voter's snapshot waited for a split that needed that voter](bug-split-awaits-its-voter.md) | fixed |
 | [Splitting empty tables overloaded a large cluster](bug-splitting-a-large-cluster.md) | fixed for groups that are scattered |
 | [A clean stop cut off an answer on a slow link](bug-stop-cuts-an-answer.md) | fixed |
 | [`groups` said "switching" for as long as a site was down](bug-switching-in-an-outage.md) | fixed |
 | [Writes were slowed to replace a learner's disk behind a thin link](bug-thin-learner-replacement.md) | fixed |
 | [`LeaseTimeToLive` said too little behind a cut link, and after an outage](bug-time-to-live.md) | fixed |
+| [New nodes got their share of leaders only by chance](bug-uneven-leaders.md) | fixed for idle nodes |
 | [The manual's recipes said "no room" and then booked, or "done" with nothing applied](bug-unfenced-refusal.md) | fixed |
 | [Damage that no row's checksum shows](bug-unsummed-damage.md) | fixed for logged transactions and their outcomes; the rest is marked |
 | [A replica that was added again got no snapshot for over a minute](bug-wait-for-repeats.md) | fixed |
