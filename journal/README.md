@@ -271,4 +271,4 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 ## Audits
 
 In each audit, a model that wrote none of the store checked [its promises](../test/audit/promises.md) from outside, under faults. Each says which were kept and which broken. From the oldest:
-[1](audit.md), [2](second-audit.md), [3](third-audit.md), [4](fourth-audit.md), [5](fifth-audit.md), [6](sixth-audit.md), [7](seventh-audit.md), [8](eighth-audit.md), [9](ninth-audit.md), [10](tenth-audit.md), [11](eleventh-audit.md), [12](twelfth-audit.md), [13](thirteenth-audit.md), [14](fourteenth-audit.md), [15](fifteenth-audit.md), [16](sixteenth-audit.md), [17](seventeenth-audit.md), [18](eighteenth-audit.md), [19](nineteenth-audit.md).
+[1](audit.md), [2](second-audit.md), [3](third-audit.md), [4](fourth-audit.md), [5](fifth-audit.md), [6](sixth-audit.md), [7](seventh-audit.md), [8](eighth-audit.md), [9](ninth-audit.md), [10](tenth-audit.md), [11](eleventh-audit.md), [12](twelfth-audit.md), [13](thirteenth-audit.md), [14](fourteenth-audit.md), [15](fifteenth-audit.md), [16](sixteenth-audit.md), [17](seventeenth-audit.md), [18](eighteenth-audit.md), [19](nineteenth-audit.md), [20](twentieth-audit.md).
