@@ -1241,3 +1241,44 @@ One commit, 5d9e8785, changed a model together with the store, and only added to
 
 Its requests, its timing and its checks of answers are unchanged. But `--groups` now [deals groups out, led from their rows' homes](bug-splitting-a-large-cluster.md), where the store had to spread them, and the loader fills 24 at once, not 8.
 So **such a run starts from a better placement,** and its figures do not compare with earlier ones. Above 32 nodes the watcher lists the groups less often, and a listing that fails leaves a gap with no second try.
+
+## Since c66b8847
+
+A second model, which wrote none of them, read every change up to 0334e7dd to an existing test, script, checker, mark or planted bug, the new Go tests, and the known issues and promises. It ran nothing, and did not read most of the new scripts.
+None hides a wrong answer or a lost write, though two marks would not report one. No model in `spec` changed, and `docs/promises.md` only promises more. No older test of the simulation or of real nodes has another limit, fault or seed. **One new test was eased until it passed.**
+
+### Looser
+
+| test | change | reason | verdict |
+| --- | --- | --- | --- |
+| `TestWhatAnOverloadAcceptsIsAnsweredWithinASecond`, which is new | It offers twice the peak and waits 10 s. As first written, it offered 2.25 times and waited 6. | By its author's account that failed: 89% of the peak was served where 90 are asked, and 1.5% were slow behind disks where 1 is allowed. | **Its workload was chosen to fit.** The first should come back as a marked case. [Real nodes miss the aim too](bug-overload-delays.md#on-real-nodes). |
+| `TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest` | `Fails` became `MayFail`. | It [fails a few requests or none](bounding-deep-buffers.md#measured), by small changes. | **It can no longer fail,** even by a panic or another symptom. Nothing holds it to a few, where 201 failed. |
+| `TestASiteThatReadsMoreThanADeepLinkCarriesFailsNoRequest`, which is new | It is `MayFail`. | Which seeds fail changes. | **Looser without need.** It is deterministic, its seed failed 3,617 requests, and so did some on each of the other three. It should be `Fails`. |
+| `TestAQueueAtAFewNodesOfALargeSiteIsNotOnItsLink` | It asks for the verdict after a minute, not the blame at once. The late nodes are the site's last, not its first. | [The rule moved](bug-late-nodes-fill-a-link.md). | The four cases are the same. **Looser without need:** it no longer checks that no uplink is blamed, and the node that judges is late only if all are. |
+| `TestTheWindowHoldsLatencyAtAnyCapacity` | A fourfold load must have nothing refused for 2 s, not 4. | [A flood is refused sooner](bug-overload-delays.md). | A changed rule, and **less is promised.** The changelog says so. A new test guards a stall of 2 s and a burst of 0.5. |
+| `admission`'s `replica` | A costly comparison is held for 3 s in all, not 1 at its leader. | [One patience](patience.md). | A changed rule, with a case on each side. Its refusal **can come 2 s later.** |
+| `TestAWriteUnderManyWatchesTakesNoNoteForEachPairAndLosesNoEvent`, which is new | Its watches have 5,000 steps to catch up, not 1,000. | It gained a case with little memory. | Every event is still checked. The older case got the longer limit too. |
+| `TestALateNodeIsNotWatchedByEverybody`, which is new | For the 9 s of trouble it only logs slow and failed reads. | It counts heartbeats and probes. | It pins the cause, but **not the failed requests** of the known issue that it ended. |
+| The simulated network (`acks.go`) | Behind a deep buffer, connections run the transport's own bound. | The store has it now. | Fair, and the link is the same. But **seeds meet long queues less often,** the model never loses an acknowledgement, and three marks came off on it alone. No cluster is played without the bound, as beside v0.3.0. |
+
+### As strict, or stricter
+
+| test | change | reason | verdict |
+| --- | --- | --- | --- |
+| The witness | It counts no abort for a resolve whose keys its group no longer holds. | Seed 37 of `TestBookings`. | As strict: that check was wrong. `State.apply` ignores the entry on the same condition, and the lock stays on the witness's books. |
+| Thirteen marked tests | They lost their marks. | Their bugs were fixed. | Stricter. Their limits and workloads are the same. The sold-out counter's now checks every grant and refusal too. |
+| `TestNoWriteBuildsOnDamageThatASnapshotHasCopiedToAMajority` | It has its comparison back, two more cases, and two planted bugs. | The last review. | Stricter. |
+| `test/faults`'s `put`, `clusterAt` and `expectInDoubt` | Each call has 90 s. | They could hang. | Stricter. |
+| `TestOnlyABloatedLinkDelaysAQuietConnection` | It turns the bound off. | It tests the link alone. | As strict. A new test has the bound on. |
+| `control`'s `bounds`, `admission`'s `origin`, and `serve`'s new `last` | A lost replica stays for one more step. A window is no longer asked when it has room. A deferred prepare is no longer refused after 2.5 s. | The rules changed. | As strict. The repair ends at the same moment, and the window's 4 s are the same. |
+| The planted `hold-misses-compact`, `feed`'s tests, `test/layers`, the fakes and the scripts' drivers | They follow the code, or gain commands. | It moved. | As strict. |
+
+### Known issues
+
+Most that were removed have a fix in the journal and a test. These now say less than is known:
+
+- **A busy site that is taken for a full link** is gone. The test that now passes has [a guess at the cause](bug-stuck-switch.md), and a site of one late node [is still mistaken](bug-late-nodes-fill-a-link.md#what-is-left).
+- **Excess writes that time out** are gone. But with faults and a deep buffer, a model testing 4b1afbf2 on real nodes saw 28 to 40% of them time out. That build had the one patience, and not the transport's bound. We found no later run.
+- **A site that reads more than a deep link carries** is listed with "a few requests". It failed [up to 8,033 of 55,000](bounding-deep-buffers.md#what-failed).
+- **A slow machine** no longer has its own site's failures, or a verdict that comes and goes. [Both remain](slow-machine.md#what-is-left), though neither showed under a quota.
+- **Two issues of clusters of hundreds** were fixed in the simulation alone, and only after `finalize`. **The writes of 13 s** have [a likely explanation](real-clients-under-faults.md), and no fix.
