@@ -27,6 +27,7 @@ The case then had no request over 10 s, the checker's limit, in two runs. Both w
 
 **What is left,** by reading.
 
+- With Auth on, a model testing this fix still saw 17 of 95,000 transactions end after 10.1 to 11.7 s, behind 3 Mbit/s. That was not traced.
 - A plain transaction that commits late gets up to 2 s more to read its answer (`txn.allowForAnswer`).
 - A change to a hold goes on for up to 30 s once it has passed the gate.
 - The steps of `Lock` and `Campaign` before they wait for a holder still add up.

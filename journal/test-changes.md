@@ -1282,3 +1282,7 @@ Most that were removed have a fix in the journal and a test. These now say less 
 - **A site that reads more than a deep link carries** is listed with "a few requests". It failed [up to 8,033 of 55,000](bounding-deep-buffers.md#what-failed).
 - **A slow machine** no longer has its own site's failures, or a verdict that comes and goes. [Both remain](slow-machine.md#what-is-left), though neither showed under a quota.
 - **Two issues of clusters of hundreds** were fixed in the simulation alone, and only after `finalize`. **The writes of 13 s** have [a likely explanation](real-clients-under-faults.md), and no fix.
+
+### What was then undone
+
+The overload as first written is back, as the marked `TestWhatAHeavierOverloadAcceptsIsSoonAnsweredWithinASecond`. The large site's test again checks that no uplink is blamed. The README says what the list above has, but for the writes of 13 s.

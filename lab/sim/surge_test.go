@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/keys"
 	"github.com/shapeshift-kv/shapeshift/internal/base/kv"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 const surgeGroups = 10
@@ -131,26 +132,43 @@ func TestWritesThatTheDisksCannotTakeAreRefused(t *testing.T) {
 	s.expectCalm(300)
 }
 
-// Twice as much is offered as the loops or the disks carry, which is about 1,700 and 660 puts a second.
+// peaks has about how many puts a second the loops or the disks carry.
+var peaks = map[string]int{"loops": 1700, "disks": 660}
+
 func TestWhatAnOverloadAcceptsIsAnsweredWithinASecond(t *testing.T) {
 	t.Parallel()
-	for limit, peak := range map[string]int{"loops": 1700, "disks": 660} {
+	for limit := range peaks {
 		t.Run(limit, func(t *testing.T) {
 			t.Parallel()
-			s := startSurge(t, 10*time.Second)
-			if limit == "loops" {
-				s.scenario.cpuCost = 40
-			} else {
-				for _, m := range s.machines {
-					m.perKiB = time.Millisecond
-				}
-			}
-			s.offer(peak/2, 3*time.Second, peak/3, 0)
-			s.offer(2*peak, 10*time.Second, peak/2, 0)
-			if s.offer(2*peak, 8*time.Second, peak*9/10, 0); 100*s.slow > s.served.Operations {
-				t.Errorf("%d of %d puts took over a second", s.slow, s.served.Operations)
-			}
+			offerBeyondPeak(t, limit, 2, 10*time.Second)
 		})
+	}
+}
+
+func TestWhatAHeavierOverloadAcceptsIsSoonAnsweredWithinASecond(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "bug-overload-delays.md", `puts took over a second|of 3825 a second, 1[45]\d\d were served`) {
+		return
+	}
+	offerBeyondPeak(t, "loops", 2.25, 6*time.Second)
+	offerBeyondPeak(t, "disks", 2.25, 6*time.Second)
+}
+
+// offerBeyondPeak offers so many times what the loops or the disks carry, and judges the answers once it has had some time to settle.
+func offerBeyondPeak(t *testing.T, limit string, times float64, settling time.Duration) {
+	s, peak := startSurge(t, 10*time.Second), peaks[limit]
+	if limit == "loops" {
+		s.scenario.cpuCost = 40
+	} else {
+		for _, m := range s.machines {
+			m.perKiB = time.Millisecond
+		}
+	}
+	offered := int(times * float64(peak))
+	s.offer(peak/2, 3*time.Second, peak/3, 0)
+	s.offer(offered, settling, peak/2, 0)
+	if s.offer(offered, 8*time.Second, peak*9/10, 0); 100*s.slow > s.served.Operations {
+		t.Errorf("%d of %d puts took over a second", s.slow, s.served.Operations)
 	}
 }
 

@@ -47,6 +47,9 @@ func TestAQueueAtAFewNodesOfALargeSiteIsNotOnItsLink(t *testing.T) {
 		if c.run(time.Minute, firstOfC, 1, late, flow{rate: 20, queue: 400}); c.link.In.Known() != want {
 			t.Errorf("with queues at %d nodes, the link is %+v", late, c.link)
 		}
+		if _, out := c.blame(sites); out != 0 {
+			t.Errorf("with queues at %d nodes, the uplinks %b are blamed", late, out)
+		}
 	}
 }
 
