@@ -27,10 +27,11 @@ const (
 	// Scaling alone would keep the connections' shares as it found them. With a bonus, they settle in proportion to the
 	// squares of these. Copies get more, or a site's remote reads would starve the catching up that is to end them.
 	requestsWeight, copiesWeight = 14, 36
-	// floor is the least limit. A queue that outlasts stuckAfter at that is somebody else's, or is a longer route.
-	floor, stuckAfter = 4 << 10, 2 * time.Second
-	// That may end, and leave the connection's own in its place. So this often, the limit is then cut to a share of what makes no queue.
-	probeEvery, probedShare = 3 * time.Second, 0.75
+	floor                        = 4 << 10 // the least limit
+	// All connections halve their limits at the same moments, which drains a queue that is theirs within drainsIn.
+	probeEvery, probeFor, drainsIn = 2 * time.Second, 400 * time.Millisecond, 250 * time.Millisecond
+	// A limit that has not drained its queue in so many probes in a row ends, and there is none for calmFor.
+	mostFailed = 2
 	// A limit ends once there has been no queue for calmFor, or the path delivers outgrown times what it did with one.
 	calmFor, outgrown = time.Minute, 8
 )
@@ -60,9 +61,9 @@ type Bound struct {
 	late     int           // the samples in a row with a deep queue
 	prompt   float64       // what fitted by the last that had none; another path's sign cannot make the limit less
 
-	foreign    time.Duration // the part of the queue that holding back does not shorten
-	probedAt   time.Duration
-	floorSince time.Duration // zero unless the limit is at its floor
+	probed      time.Duration // the start of the last probe that has been judged
+	failed      int
+	barredUntil time.Duration
 }
 
 // Limited reports whether there is a limit. The peer must then acknowledge every read.
@@ -73,12 +74,15 @@ func (b *Bound) Room(now time.Duration, inFlight int) int {
 	if !b.Limited(now) {
 		return math.MaxInt
 	}
+	if now%probeEvery < probeFor {
+		return max(int(b.limit/2)-inFlight, 0)
+	}
 	return max(int(b.limit)-inFlight, 0)
 }
 
 // Heartbeat takes in the queue that a heartbeat to the same peer has met. On a link that serves connections in turn that is none.
 func (b *Bound) Heartbeat(now, queue time.Duration, signs *Signs) {
-	if last := signs.last.Load(); queue > deep && last != nil && now-last.at < signsWithin && !b.Limited(now) {
+	if last := signs.last.Load(); queue > deep && last != nil && now-last.at < signsWithin && !b.Limited(now) && now >= b.barredUntil {
 		limit := max(last.fits, b.prompt, floor)
 		*b = Bound{limit: limit, queued: limit, queuedAt: now}
 	}
@@ -115,21 +119,21 @@ func (s Sample) bonus() float64 {
 }
 
 func (b *Bound) resize(now time.Duration, s Sample) {
-	b.foreign = min(b.foreign, s.Queue)
-	s.Queue -= b.foreign
+	written := now - s.RoundTrip
+	if probe := written - written%probeEvery; written-probe >= drainsIn && probe > b.probed {
+		if b.probed, b.failed = probe, b.failed+1; s.Queue <= Target/2 {
+			b.failed = 0
+		} else if b.failed >= mostFailed {
+			*b = Bound{barredUntil: now + calmFor}
+			return
+		}
+	}
 	switch fits := s.fits() + s.bonus(); {
-	case b.foreign > 0 && now-b.probedAt > probeEvery:
-		b.limit, b.probedAt = max(b.limit*probedShare*float64(s.RoundTrip-s.Queue)/float64(max(s.RoundTrip, 1)), floor), now
-	case now-s.RoundTrip < b.probedAt: // it was written before that
 	case s.Queue <= Target:
-		b.limit, b.floorSince = max(b.limit, fits), 0
+		b.limit = max(b.limit, fits)
 	case float64(s.Ahead) < b.limit/2: // a few bytes behind others' say little of what more would get
-	case fits > floor:
-		b.limit, b.floorSince = fits, 0
-	case b.floorSince == 0:
-		b.limit, b.floorSince = floor, now
-	case now-b.floorSince > stuckAfter:
-		b.foreign, b.floorSince = b.foreign+s.Queue, 0
+	default:
+		b.limit = max(fits, floor)
 	}
 	if s.Queue > Target/2 {
 		b.queued, b.queuedAt = max(b.queued, b.limit), now
