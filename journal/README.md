@@ -148,7 +148,7 @@ Older entries use some [older words](old-words.md), and may cite tests that were
 | [link-capacity](link-capacity.md) | A site learns its link's capacity from its own queue; plans are priced in bytes, and a group may stop waiting for a site whose link is full. |
 | [feeding-followers](feeding-followers.md) | Flow control: a leader makes each append when there is room to send it, admits only what its link carries, and can move off a full one. |
 | [link-scheduler](link-scheduler.md) | One delay-based window for thin links was tried and not kept; writes are throttled by what a voter acknowledges, and snapshots have their own lane. |
-| [bounding-deep-buffers](bounding-deep-buffers.md) | Where heartbeats queue too, a connection keeps only 100 ms in flight beyond its round trip. |
+| [bounding-deep-buffers](bounding-deep-buffers.md) | A window that kept 100 ms in a deep buffer was tried and not kept: it took a longer route for a queue. |
 | [catching-up](catching-up.md) | Over a slow link, snapshots go one at a time, resume after losses, and leave out history that others keep. |
 | [log-archive](log-archive.md) | A node that has been away catches up from a log that the others keep on disk, and a snapshot reserves the log behind it. |
 | [snapshot-rate](snapshot-rate.md) | Snapshots are paced only on a node that is short of CPU or disk. |

@@ -1,7 +1,9 @@
 # Keeping out of a deep buffer
 
-**Summary.** Four marked tests had one cause: a router's buffer takes a second of bytes at once, and heartbeats wait behind them. The transport now keeps only as much in flight as its acknowledgements show the path to deliver
-in a round trip and 100 ms. It needs no verdict on the link's capacity. Three of those tests pass, and the fourth fails a few requests or none. **No rule could be deleted for it,** and one workload still fails behind such a buffer.
+**Summary. This design lost.** It is commit e47ef87d, which has been reverted. Four marked tests have one cause: a router's buffer takes a second of bytes at once, and heartbeats wait behind them.
+We had the transport keep only as much in flight as its acknowledgements showed the path to deliver in a round trip and 100 ms, and three of those tests passed.
+But [a route that got longer held every connection to 30 kB/s](bug-longer-route-throttles.md), which is worse, and no repair kept the gain. The tests have their marks again.
+Down to [Why it lost](#why-it-lost), this entry describes that commit.
 
 ## The problem
 
@@ -15,7 +17,7 @@ To see what was to be had, we gave the simulated buffer 100 ms in place of a sec
 | Pace every lane at the known capacity | Lost on paper. In two of the tests the capacity is what is not known. |
 | Pace by the acknowledgements that there are, one in 250 ms | Lost on paper. It would overshoot by 300 ms, which is nearly enough to be taken for dead. |
 | Acknowledge more often everywhere | Lost on paper. It adds up to a quarter to the packets of a large cluster. |
-| **A window, only where heartbeats queue too, with an acknowledgement for each read only then** | Chosen. A link that is fair, or has room, is untouched. |
+| **A window, only where heartbeats queue too, with an acknowledgement for each read only then** | Built. We wrongly thought that a link with room would be untouched. |
 
 `network/bufferbloat` is a pure state machine. The transport runs it, and so does the simulation, with a model of the acknowledgements (`lab/sim/acks.go`).
 A packet asks for the extra acknowledgements in a new field of its header. A peer whose build lacks version 16 is not bounded.
@@ -65,8 +67,23 @@ The seeds differ more than the last four rows do, but for the one with 80 ms. We
 A connection with a limit has every read acknowledged, and takes a few round trips over a burst that is larger than any before. That lasts until a minute after the last queue.
 A node that stalls for over half a second under load can bring it about too. Its cost to the benchmark was not measured.
 
+## Why it lost
+
+One connection cannot tell a longer route from a queue that it shares with others: neither shortens when it alone holds back.
+We tried three repairs on the package's model of a link. A limited connection's path became ten times as wide, and gained a delay. These are the shares of the path that it used 10 to 15 s later.
+
+| | 120 ms more each way | 250 | 600 | jitter of up to 400 ms | the queue that ten flows keep on a full link |
+| --- | --- | --- | --- | --- | --- |
+| e47ef87d | 2.5% | 0.1% | 0.1% | 0.2% | under 200 ms |
+| discount a queue that outlasts 2 s of holding back | over 80% | 29% | 1% | 0.2% | 299 ms |
+| end the limit then | over 80% | 31% | 0.2% | 0.2% | 1.1 s |
+| all halve their limits at once, and end them for a minute if the delay stays (a25707ef) | over 80% | over 80% | over 80% | over 80% | under 200 ms |
+
+The last mends the throttling, but all four tests failed again: the write after an import took 2.6 s, the drain's took 2.9 s, the pin was not in force, and the large values failed 148 requests.
+We did not trace why. Probably the connections that had no limit kept the queue up during the probes. It would also need the nodes' clocks to agree.
+
 ## What is left
 
-- The first burst still fills the buffer, and its sender can be taken for dead once. With sizes from 0.5 to 1.5 MB the test of large values failed 0 to 25 requests. It keeps its mark.
-- A site's remote reads keep a queue of just under 200 ms, at which their connections get no limit, and those with entries that have one shrink. `sim.TestASiteThatReadsMoreThanADeepLinkCarriesFailsNoRequest` is marked.
-  The next thing to try is a shorter aim for the windows of requests while the site has a replica catching up.
+- The four tests are marked, as they were before.
+- `sim.TestASiteThatReadsMoreThanADeepLinkCarriesFailsNoRequest` is marked too. It failed with the bound as well, since a site's remote reads kept a queue of just under 200 ms, at which their connections got no limit.
+- Another attempt needs evidence of a full link other than delay, and must pass `transport.TestALongerRouteDoesNotThrottleAConnection`. The simulation told the bound the true queue, so it could not have shown this bug.

@@ -69,6 +69,6 @@ The tests are `outbox.TestALinkThatComesBackWideOnALongerRouteIsNotHeldBack`, `T
 
 A value that takes over 375 ms to cross silences the heartbeats behind it, whatever is in flight. On a link of 1.25 MB a second, values of 500 KB can fail requests at 75% of it, and those of 1.4 MB at 40%.
 `sim.TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest` is marked. The transport would have to pace such a value. The third cause remains too, for [the drain](bug-snapshot-ahead-of-entries.md).
-It [now bounds them](bounding-deep-buffers.md), after the first. That test then fails a few requests or none, where it failed 201.
+[A bound in the transport](bounding-deep-buffers.md) nearly mended this, and was undone.
 
 We also tried holding a node's large requests until the last had arrived. An import that exceeded the link then stalled, apparently since each batch left just before its deadline.

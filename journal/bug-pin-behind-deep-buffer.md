@@ -1,7 +1,5 @@
 # A leader's pin to a site behind a deep buffer did not finish while writes filled the link
 
-[The transport's bound on deep buffers](bounding-deep-buffers.md) has since mended the pin behind large values, and that test has lost its mark.
-
 **Fixed in part.** A model testing slow links found it, on 74f1ac49 too.
 
 **How it showed.** One site of three is behind 250 KB/s, with a buffer of 0.3 or 1 s, and is offered twice that in puts of 20 KB. `pin --leader` failed after 60 s in four runs of four. With a shallow buffer it took 5.6 s.
@@ -23,3 +21,5 @@ wait 6.9 or 4.3 s, since their markers come back through the full link. It aims 
 If two sites flood the link with puts of 20 KB, the pinned leader can be deposed again. The link's limit has taken 11 s to learn, while the voter kept seeming down, and nothing slowed the writes meanwhile.
 
 **Tests.** `sim.TestALeaderIsPinnedBehindADeepBufferThatWritesFill`, and `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, which is marked.
+
+The marked test passed with [a bound in the transport](bounding-deep-buffers.md), which was undone since it throttled healthy links.

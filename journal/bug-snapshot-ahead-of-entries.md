@@ -1,7 +1,5 @@
 # A snapshot over a link of unknown capacity holds up other groups' entries
 
-[The transport's bound on deep buffers](bounding-deep-buffers.md) has since mended the drain behind a deep queue, and that test has lost its mark.
-
 **Fixed in part** by a lane of their own for such snapshots: see [link-scheduler](link-scheduler.md). Its two tests pass. But in five [later drains](eleventh-audit.md) of `outrun-*` the slowest requests took 0.9 to 3.0 s, which was not traced.
 Those drains took 53 to 83 s. A lane is no help where a link has one deep queue. Behind one, writes take 6 s or fail, and `sim.TestADrainAfterAFloodHoldsUpNoWriteBehindABloatedLink` is marked.
 The lab's links are shared fairly, so that is not what delayed those drains. With fair links of 1 MB/s and a flood of 40 MiB, the script's slowest write took 67 ms.
@@ -47,3 +45,5 @@ A lane of their own for urgent snapshots would avoid those, where connections sh
 **A sibling, not traced.** In one real run of five, with two of five voters killed, writes waited 82 s for a voter that was being sent 54 MB, nearly all history, over 1 MB a second. Another run had 31 s.
 Its sender presumably did not know that the link was thin, or it would have left the history out.
 `sim.TestWritesDoNotWaitForTheHistoryInAVotersSnapshot` shows that this would be enough, and is marked as expected to fail. With one of three voters down, writes wait 21 s for 21 MB over such a link. It was 0.3 s on one known to be thin, until every voter had to have its history.
+
+The marked test passed with [a bound in the transport](bounding-deep-buffers.md), which was undone since it throttled healthy links.

@@ -1,7 +1,5 @@
 # After an import, a thin site's reads waited for seconds behind its own catching up
 
-[The transport's bound on deep buffers](bounding-deep-buffers.md) has since mended the queue that an import left, and that test has lost its mark.
-
 **Fixed in part.** A site that has found its uplink thin now presumes the same of its downlink; an import can still end with a queue on the uplink, or with the site behind.
 
 **How it showed.** `sim.TestAThinHubDoesNotCollapse/bloated` had a quiet mean of 107 ms, against a limit of 21.4. No request failed. It began with the fixes to ceilings and
@@ -37,3 +35,5 @@ just afterwards takes 1 to 2 s, against 90 ms on a fair link. Where that write w
 
 **It can be worse than its test shows.** When held writes briefly had about seven more bytes in their entries (2a409c3e), that test's first case left one put of 500 kB timing out for all of three minutes. With twelve nearby sizes and numbers of loaders,
 that happened once with those bytes, and never without them. The bytes are gone, for [other reasons too](classes.md#finding-the-cause), but the starvation was not traced, and another small change may bring it back.
+
+The marked test passed with [a bound in the transport](bounding-deep-buffers.md), which was undone since it throttled healthy links.

@@ -43,6 +43,7 @@ Each file names its tests. Older entries that these fixes changed say so themsel
 | [Late nodes passed for a full link, and a large site could not measure a real one](bug-late-nodes-fill-a-link.md) | fixed in the simulation, after `finalize` |
 | [`--survive two-sites` on a prefix did not cover its leases](bug-leases-outside-the-policy.md) | fixed |
 | [Error correction stayed off after a route got longer](bug-longer-route.md) | fixed |
+| [A longer route held every connection to 30 kB/s](bug-longer-route-throttles.md) | fixed, by undoing the change that caused it |
 | [A leader whose large packets were lost stopped every site's writes](bug-lost-large-packets.md) | fixed on Linux |
 | [Once a listed site had gone, any bound was accepted for its prefix](bug-lost-site-excuses-policies.md) | fixed |
 | [One machine's damage stopped a group, after a snapshot had copied it](bug-majority-with-one-damage.md) | fixed in part; marked |
@@ -127,7 +128,7 @@ Each file says what was tried. The other [known issues](../README.md#known-issue
 | [A flood of batches delays a light client of a node with one core](bug-one-core-flood.md) | open; fixed for renewals | `TestNoFloodOfBatchesDelaysARenewalUntilItsClientGivesUp`, `TestNoFloodOfBatchesDelaysARenewalAtANodeThatIsNoReader`; `TestAFloodOfBatchesHoldsUpNoLightClientOfANodeWithOneCore`, marked |
 | [A reaper took another's progress for a stop, and repeated its work](ending-leases.md#a-reaper-took-anothers-progress-for-a-stop) | fixed | `TestNoReaperRepeatsTheWorkOfOneThatIsBehind` |
 | [Packet loss costs a lightly used link over 1.7 times the bytes](bug-parity-on-a-light-link.md) | open | `TestLossCostsALightLinkNoMoreThanABusyOne`, marked |
-| [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill` |
+| [A leader's pin to a site behind a deep buffer did not finish while writes filled the link](bug-pin-behind-deep-buffer.md) | fixed in part | `TestALeaderIsPinnedBehindADeepBufferThatWritesFill`; `TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill`, marked |
 | [A restart after a crash took 71 s](store-tuning.md#a-restarts-work) | fixed | `upkeep`'s script `checkpoint` |
 | [History never expired on a node that restarted often](store-tuning.md#history-across-restarts) | fixed | `upkeep`'s script `restarts` |
 | [A refill of small replicas keeps rewriting the store](bug-refill-compactions.md) | open | `TestARefillOfSmallReplicasDoesNotKeepRewritingTheStore`, marked |

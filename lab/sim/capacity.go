@@ -51,7 +51,6 @@ func (p *pipe) quantum() int { return max(int(p.rate/2500), 256) }
 type capacity struct {
 	in, out    []pipe // by site
 	discipline Discipline
-	unbounded  bool // connections do not bound what they have in flight, so that a test can see the link alone
 }
 
 // limit caps what a site receives and what it sends, in bytes a second. Zero lifts a cap.
@@ -76,8 +75,6 @@ type connection struct {
 	nextAt    time.Duration // it may hand the pipes more from then
 	leftAt    time.Duration // when the last byte that it handed them leaves
 	trickleAt time.Duration // on Bulk, it may then send however long the queue is
-
-	flight
 }
 
 type parcel struct {
@@ -128,9 +125,6 @@ func (c *connection) write() {
 // pump hands the pipes as much as they will take now, and comes back for the rest.
 func (c *connection) pump() {
 	for c.pumping = false; len(c.packets) > 0; c.write() {
-		if c.room() == 0 {
-			return // until an acknowledgement comes
-		}
 		if wait := c.wait(); wait > 0 {
 			c.pumping = true
 			c.after(wait, c.pump)
@@ -163,7 +157,7 @@ func (c *connection) pacedBytes() float64 { return max(c.pace*pacedWrite.Seconds
 
 // book hands the pipes one quantum, and sends off the packets that end in it.
 func (c *connection) book() {
-	bytes := min(c.inSocket, c.room())
+	bytes := c.inSocket
 	for _, p := range c.pipes {
 		if p.rate > 0 {
 			bytes = min(bytes, p.quantum())
@@ -181,7 +175,6 @@ func (c *connection) book() {
 			c.leftAt = max(c.leftAt, p.free)
 		}
 	}
-	c.expectAck(bytes)
 	c.nextAt = c.leftAt - time.Duration(c.capacity.discipline)
 	if c.lane == wire.Bulk {
 		c.trickleAt = c.now + time.Duration(bytes)*time.Second/bulkTrickle

@@ -45,7 +45,6 @@ func TestOnlyABloatedLinkDelaysAQuietConnection(t *testing.T) {
 	t.Parallel()
 	for d, queue := range map[Discipline]time.Duration{Fair: 0, Bloated: time.Second} {
 		r := newRig(d)
-		r.capacity.unbounded = true
 		r.offer(wire.Control, 10)
 		r.offer(wire.Client, 2000)
 		r.sleep(10 * time.Second)
@@ -54,16 +53,6 @@ func TestOnlyABloatedLinkDelaysAQuietConnection(t *testing.T) {
 		within(t, "a request's delay", r.delay[wire.Client]-queue, staleAfter, staleAfter+100*time.Millisecond)
 		within(t, "the queue", r.links[0][1].connections[wire.Client].queued(), 5_900_000, 6_100_000)
 	}
-}
-
-func TestAFloodLeavesABloatedLinkAShortQueue(t *testing.T) {
-	t.Parallel()
-	r := newRig(Bloated)
-	r.offer(wire.Control, 10)
-	r.offer(wire.Log, 2000)
-	r.sleep(10 * time.Second)
-	within(t, "what arrived", r.arrived[wire.Control]+r.arrived[wire.Log], 9_700_000, 10_000_000)
-	within(t, "a heartbeat's delay", r.delay[wire.Control], 20*time.Millisecond, 150*time.Millisecond)
 }
 
 func TestBulkTakesWhatIsLeftOfABloatedLink(t *testing.T) {

@@ -48,7 +48,7 @@ func TestALargeValueCrossesADeepQueueOnce(t *testing.T) {
 
 func TestValuesThatTakeASecondToCrossADeepQueueFailNoRequest(t *testing.T) {
 	t.Parallel()
-	if knownbug.MayFail(t, "bug-deep-queue.md", `small writes failed`) {
+	if knownbug.Fails(t, "bug-deep-queue.md", `small writes failed`) {
 		return
 	}
 	const link = 1.25e6

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shapeshift-kv/shapeshift/internal/base/codec"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
-	"github.com/shapeshift-kv/shapeshift/internal/network/bufferbloat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -67,16 +66,13 @@ func newNetwork(w *world, s *scenario, machines []*machine) *network {
 	n.capacity = capacity{in: make([]pipe, len(s.sites)), out: make([]pipe, len(s.sites)), discipline: Fair}
 	for i, from := range machines {
 		n.links[i] = make([]link, len(machines))
-		signs := new(bufferbloat.Signs)
 		for j, to := range machines {
 			l := &n.links[i][j]
 			l.delay = s.rtt[from.site][to.site] / 2
 			pipes := [2]*pipe{&n.capacity.out[from.site], &n.capacity.in[to.site]}
-			back := [2]*pipe{&n.capacity.out[to.site], &n.capacity.in[from.site]}
 			for lane := range l.connections {
 				if from.site != to.site {
 					l.connections[lane] = &connection{network: n, link: l, lane: wire.Lane(lane), pipes: pipes}
-					l.connections[lane].flight = flight{back: back, signs: signs}
 				}
 			}
 		}

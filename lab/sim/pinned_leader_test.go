@@ -66,6 +66,9 @@ func TestALeaderIsPinnedBehindADeepBufferThatWritesFill(t *testing.T) {
 
 func TestALeaderIsPinnedBehindADeepBufferThatLargeValuesFill(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "bug-pin-behind-deep-buffer.md", `the pin is not in force`) {
+		return
+	}
 	pinBehindADeepBuffer(t, 60_000)
 }
 

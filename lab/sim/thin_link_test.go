@@ -138,6 +138,9 @@ func delayPacketsAtNode3(t *testing.T, by time.Duration) {
 // small write there should take about the 90 ms that it does if the link is shared fairly.
 func TestAnImportLeavesNoQueueOnABloatedLink(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "bug-unknown-downlink.md", `after the import`) {
+		return
+	}
 	const link, total = 1.25e6, 16_000_000
 	for _, c := range []struct{ loaders, size int }{{16, 500_000}, {32, 500_000}, {16, 100_000}, {4, 500_000}} {
 		s := newScript(t, 1, 1, 1)

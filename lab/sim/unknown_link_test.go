@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
+	"github.com/shapeshift-kv/shapeshift/lab/knownbug"
 )
 
 // Nodes 4 and 5 have missed a flood in one group, and are behind links whose limit nobody knows. Node 1 is drained, so
@@ -22,6 +23,9 @@ func TestASnapshotOverALinkOfUnknownCapacityHoldsUpNoOtherGroup(t *testing.T) {
 // Each link has one deep queue, so a lane of their own does not keep the snapshots out of the way.
 func TestADrainAfterAFloodHoldsUpNoWriteBehindABloatedLink(t *testing.T) {
 	t.Parallel()
+	if knownbug.Fails(t, "bug-snapshot-ahead-of-entries.md", `a write to the other group took`) {
+		return
+	}
 	s := newScript(t, 1, 1, 1, 1, 1)
 	s.network.capacity.discipline = Bloated
 	drainAfterAFlood(t, s, 4)

@@ -48,7 +48,7 @@ var folders = []struct {
 		{"node", "shard"},
 		{"host"},
 	}},
-	{"network", [][]string{{"bufferbloat", "certs", "errand", "fec", "socket"}, {"rpc", "transport"}}},
+	{"network", [][]string{{"certs", "errand", "fec", "socket"}, {"rpc", "transport"}}},
 	{"server", [][]string{
 		{"monotonic", "share"},
 		{"auth", "bucket", "fastget", "hot", "hugepages", "inflight", "threads", "lessor", "logging", "machine", "memory", "watch"},

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/network/bufferbloat"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
 )
 
@@ -35,7 +34,6 @@ type link struct {
 	connected atomic.Bool
 	sent      atomic.Int64
 	excused   atomic.Uint32 // milliseconds, for wire.Hop
-	limited   atomic.Bool   // by bound, as of the peer's last acknowledgement
 
 	transmitter  atomic.Pointer[transmitter] // of the current connection, or nil
 	lingersUntil atomic.Int64                // it gathers packets until this instant
@@ -44,7 +42,6 @@ type link struct {
 	flight flight // of the current connection
 	meter  meter
 	window *window // nil except on Bulk
-	bound  bufferbloat.Bound
 }
 
 func newLink(t *Transport, p *peer, lane wire.Lane) *link {
@@ -58,7 +55,7 @@ func (l *link) send(packet *wire.Packet) {
 		l.queue.dropped.Add(1)
 		return
 	}
-	packet.Hop.Excused, packet.Hop.WantsAcks = l.excused.Load(), l.peer.limited.Load()
+	packet.Hop.Excused = l.excused.Load()
 	switch at := now(); {
 	case !l.queue.push(packet, at):
 	case l.connected.Load() && l.lane != wire.Bulk:

@@ -15,9 +15,8 @@ type flight struct {
 }
 
 type write struct {
-	end   int64
-	at    time.Duration
-	acked int64 // the flight's, then
+	end int64
+	at  time.Duration
 }
 
 func (f *flight) outstanding() int { return int(f.written - f.acked) }
@@ -28,25 +27,25 @@ func (f *flight) add(at time.Duration, bytes int) {
 		f.writes[maxWrites-1].end = f.written
 		return
 	}
-	f.writes = append(f.writes, write{end: f.written, at: at, acked: f.acked})
+	f.writes = append(f.writes, write{end: f.written, at: at})
 }
 
-// acknowledge returns how many bytes are newly acknowledged, and the write that had the last of them.
-func (f *flight) acknowledge(offset int64) (bytes int, last write, ok bool) {
+// acknowledge returns how many bytes are newly acknowledged, and when the last of them was written.
+func (f *flight) acknowledge(offset int64) (bytes int, written time.Duration, ok bool) {
 	if offset < f.acked || offset > f.written {
-		return 0, last, false
+		return 0, 0, false
 	}
 	if offset == f.acked {
-		return 0, last, true
+		return 0, 0, true
 	}
 	i := slices.IndexFunc(f.writes, func(w write) bool { return w.end >= offset })
-	bytes, last = int(offset-f.acked), f.writes[i]
+	bytes, written = int(offset-f.acked), f.writes[i].at
 	if f.writes[i].end == offset {
 		i++
 	}
 	f.writes = slices.Delete(f.writes, 0, i)
 	f.acked = offset
-	return bytes, last, true
+	return bytes, written, true
 }
 
 // A baseline remembers a round trip for five minutes: longer than an overload lasts before it is

@@ -28,10 +28,7 @@ type peer struct {
 
 	vouchedUntil atomic.Int64 // until when its address is passed on, though it is not connected
 
-	limited        atomic.Bool  // some link to it is
-	wantsAcksUntil atomic.Int64 // until when every read from it is acknowledged
-
-	mu        sync.Mutex // guards base, oneWay, narrowing, and each link's meter, window, bound and flight
+	mu        sync.Mutex // guards base, oneWay, narrowing, and each link's meter, window and flight
 	base      baseline
 	oneWay    oneWay
 	narrowing narrowing

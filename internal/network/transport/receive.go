@@ -145,7 +145,7 @@ func (t *Transport) dismiss(c net.Conn, err error) {
 // receive delivers packets until the connection fails.
 func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane, unread func() int) error {
 	backlog := unreadWatch{unread: unread}
-	acks := newAcker(c, ackEvery[lane], &p.received[lane], &p.wantsAcksUntil)
+	acks := newAcker(c, ackEvery[lane], &p.received[lane])
 	defer acks.stop()
 	r := bufio.NewReaderSize(acks, readBuffer)
 	for {
@@ -157,9 +157,6 @@ func (t *Transport) receive(c net.Conn, p *peer, lane wire.Lane, unread func() i
 			}
 			packet.Hop.Excused += uint32(backlog.waited(packet.Hop.Size, now).Milliseconds())
 			packets = append(packets, packet)
-			if packet.Hop.WantsAcks {
-				p.wantsAcksUntil.Store(int64(now() + wantsAcksLasts))
-			}
 		}
 		t.config.Deliver(p.id, lane, packets)
 	}
@@ -186,11 +183,10 @@ func holdsFrame(r *bufio.Reader) bool {
 // An acker reads from a connection, and acknowledges what it reads: promptly now and then, and
 // otherwise from a timer.
 type acker struct {
-	conn       net.Conn
-	every      time.Duration
-	total      *atomic.Int64
-	eagerUntil *atomic.Int64 // it acknowledges every read until then
-	busy       atomic.Bool   // between reads; however long that lasts, the sender must not take it for a cut
+	conn  net.Conn
+	every time.Duration
+	total *atomic.Int64
+	busy  atomic.Bool // between reads; however long that lasts, the sender must not take it for a cut
 
 	mu          sync.Mutex
 	read, acked uint64
@@ -200,8 +196,8 @@ type acker struct {
 	buf         [ackSize]byte
 }
 
-func newAcker(c net.Conn, every time.Duration, total, eagerUntil *atomic.Int64) *acker {
-	a := &acker{conn: c, every: every, total: total, eagerUntil: eagerUntil, armed: true}
+func newAcker(c net.Conn, every time.Duration, total *atomic.Int64) *acker {
+	a := &acker{conn: c, every: every, total: total, armed: true}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.timer = time.AfterFunc(lateAckAfter, a.tick)
@@ -219,7 +215,7 @@ func (a *acker) Read(p []byte) (int, error) {
 	defer a.mu.Unlock()
 	a.read += uint64(n)
 	a.busy.Store(true)
-	if at := now(); at >= a.promptAfter || int64(at) < a.eagerUntil.Load() {
+	if at := now(); at >= a.promptAfter {
 		a.promptAfter = at + a.every
 		a.send(0)
 	}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shapeshift-kv/shapeshift/internal/network/bufferbloat"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
 	"github.com/shapeshift-kv/shapeshift/internal/protocol/wire"
@@ -48,9 +47,6 @@ type transmitter struct {
 	writing sync.Mutex      // is held from popping a segment until it is written, so that segments stay in order
 	backlog *socket.Backlog // nil if a write may block
 
-	boundable bool // see bound.go
-	flushing  bool // the flusher is writing, and must not wait; guarded by writing
-
 	protected *fec.Sender // nil unless conn writes through it
 	confirmed int64       // bytes, by reports on datagrams; guarded by peer.mu
 	pacer     pacer
@@ -71,7 +67,6 @@ func (l *link) transmit(ctx context.Context, c *conn) error {
 
 	ctx, fail := context.WithCancelCause(ctx)
 	tx := &transmitter{link: l, conn: c, acked: make(chan struct{}, 1), timer: time.NewTimer(time.Hour), ctx: ctx, fail: fail}
-	tx.boundable = l.mayBeBound(c)
 	if c.path != nil {
 		tx.protect()
 	} else if l.lane != wire.Bulk {
@@ -162,11 +157,9 @@ func (tx *transmitter) tryFlush() (done bool) {
 		return false
 	}
 	defer tx.writing.Unlock()
-	if tx.ctx.Err() != nil || tx.backlog.Len() > 0 || tx.limited.Load() {
+	if tx.ctx.Err() != nil || tx.backlog.Len() > 0 {
 		return false
 	}
-	tx.flushing = true
-	defer func() { tx.flushing = false }()
 	s, empty := tx.queue.popLast(smallWrite)
 	if s != nil {
 		if err := tx.write(tx.ctx, s, func() error { return nil }); err != nil {
@@ -264,10 +257,6 @@ func (tx *transmitter) tryAdmit(want int) (n int, wait time.Duration) {
 			return 0, wait
 		}
 		tx.pacer.wrote(want, pace)
-	} else if !tx.flushing {
-		if want = min(want, tx.bound.Room(at, tx.flight.outstanding())); want == 0 {
-			return 0, 0
-		}
 	}
 	idle := tx.flight.written == max(tx.flight.acked, tx.confirmed)
 	tx.flight.add(at, want)
@@ -317,21 +306,18 @@ func (tx *transmitter) acknowledge(ack uint64, peerClock time.Duration) bool {
 	defer tx.peer.mu.Unlock()
 	at := now()
 	tx.peer.narrowing.heardAt = at
-	bytes, last, ok := tx.flight.acknowledge(int64(ack &^ ackLate))
+	bytes, written, ok := tx.flight.acknowledge(int64(ack &^ ackLate))
 	if !ok {
 		return false
 	}
 	if bytes > 0 && ack&ackLate == 0 {
-		rtt := at - last.at
+		rtt := at - written
 		tx.peer.base.observe(at, rtt)
 		tx.meter.observe(at, rtt)
 		base := tx.peer.base.min()
-		outbound := tx.peer.oneWay.observe(at, peerClock-last.at, max(rtt-base, 0))
+		outbound := tx.peer.oneWay.observe(at, peerClock-written, max(rtt-base, 0))
 		if tx.window != nil {
 			tx.window.observe(at, rtt, base, max(outbound-excused, 0))
-		} else if tx.boundable {
-			queue, ahead := max(outbound-excused, 0), int(tx.flight.acked-last.acked)
-			tx.bind(at, bufferbloat.Sample{RoundTrip: rtt, Queue: queue, Ahead: ahead, Copies: tx.lane != wire.Client}, excused)
 		}
 	}
 	if tx.flight.outstanding() > 0 {

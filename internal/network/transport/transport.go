@@ -28,7 +28,6 @@ import (
 	"github.com/shapeshift-kv/shapeshift/internal/base/membership"
 	"github.com/shapeshift-kv/shapeshift/internal/base/plan"
 	"github.com/shapeshift-kv/shapeshift/internal/base/version"
-	"github.com/shapeshift-kv/shapeshift/internal/network/bufferbloat"
 	"github.com/shapeshift-kv/shapeshift/internal/network/errand"
 	"github.com/shapeshift-kv/shapeshift/internal/network/fec"
 	"github.com/shapeshift-kv/shapeshift/internal/network/socket"
@@ -82,7 +81,6 @@ type Transport struct {
 	retransmitting func(net.Conn) bool
 	flusher        *flusher
 	hedges         *hedges
-	signs          bufferbloat.Signs
 
 	adviseBuffers sync.Once
 

@@ -53,9 +53,7 @@ type Hop struct {
 	// Excused is how many milliseconds of delay may be a wait for a retransmission, and so no sign of
 	// a full link. The network sets it, on a path that loses packets without being congested.
 	Excused uint32
-	// WantsAcks asks the next node's network to acknowledge every read, on all lanes. The network sets it.
-	WantsAcks bool
-	Size      int // in bytes. It is not encoded: the network sets it on sending, and on receiving
+	Size    int // in bytes. It is not encoded: the network sets it on sending, and on receiving
 }
 
 // A Detour is a packet's way through a third node, which passes it on unchanged.
@@ -102,7 +100,6 @@ func (p *Packet) Code(c *codec.Coder) {
 	codec.Int(c, 11, &p.Pledge.Revision)
 	codec.Int(c, 12, &p.Pledge.Wall)
 	codec.Int(c, 13, &p.Pledge.Error)
-	codec.Bool(c, 14, &p.Hop.WantsAcks)
 	if c.Decoding() {
 		p.Messages = slices.DeleteFunc(p.Messages, isUnknownRequest)
 	}
