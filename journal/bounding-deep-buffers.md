@@ -85,5 +85,5 @@ We did not trace why. Probably the connections that had no limit kept the queue 
 ## What is left
 
 - The four tests are marked, as they were before.
-- `sim.TestASiteThatReadsMoreThanADeepLinkCarriesFailsNoRequest` is marked too. It failed with the bound as well, since a site's remote reads kept a queue of just under 200 ms, at which their connections got no limit.
+- `sim.TestASiteThatReadsMoreThanADeepLinkCarriesFailsNoRequest` is marked too, and fails 20,820 requests. It failed with the bound as well, since a site's remote reads kept a queue of just under 200 ms, at which their connections got no limit.
 - Another attempt needs evidence of a full link other than delay, and must pass `transport.TestALongerRouteDoesNotThrottleAConnection`. The simulation told the bound the true queue, so it could not have shown this bug.

@@ -24,13 +24,13 @@ func TestScansBehindADeepQueueFailNoRequest(t *testing.T) {
 	}
 }
 
-// The island reads twice what its link carries, so it must keep its replicas. Which seeds fail changes with the protocol.
+// The island reads twice what its link carries, so it must keep its replicas.
 func TestASiteThatReadsMoreThanADeepLinkCarriesFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes half a minute")
 	}
-	if knownbug.MayFail(t, "bounding-deep-buffers.md", `[1-9]\d* operations failed`) {
+	if knownbug.Fails(t, "bounding-deep-buffers.md", `[1-9]\d* operations failed`) {
 		return
 	}
 	w := loadWorkload(t, "island-sale", spec.Scale{Rate: 0.1, Time: 0.5, Rows: 0.05})
