@@ -1286,3 +1286,5 @@ Most that were removed have a fix in the journal and a test. These now say less 
 ### What was then undone
 
 The overload as first written is back, as the marked `TestWhatAHeavierOverloadAcceptsIsSoonAnsweredWithinASecond`. The large site's test again checks that no uplink is blamed. The README says what the list above has, but for the writes of 13 s.
+
+The transport's bound [was reverted](bug-longer-route-throttles.md), and with it the simulated acknowledgements and the bound's own tests. Three of the thirteen marks are back, and both of the new `MayFail` marks are `Fails`. The second model did not read that.

@@ -10,7 +10,7 @@ No write was lost and no answer was wrong. Of 325 promises, 82 were kept, 13 wer
 | the record | [calls that outlasted 8 s](bug-rules-add-to-timeout.md); [a merge that held a short goal](bug-merge-keeps-a-short-goal.md) |
 | clients and a restricted user | [renewals that ended another's lease](bug-renewals-of-ended-leases.md); [two stalls under many watches](bug-one-write-freezes-watches.md); [holds that queued](bug-holds-queue-for-a-lock.md); [one queue of scans](bug-one-queue-of-scans.md) |
 | the operator's tools | [a restore that lowered `--survive`](bug-restore-lowers-survive.md); [a torn transfer after an upgrade](bug-apply-tears-transactions.md#writes-that-an-older-release-has-withheld); [a hold that the archive broke](bug-archive-breaks-a-hold.md); [two faults on full disks](bug-return-to-a-full-disk.md) |
-| the fixes | [slow wide watches](bug-one-write-freezes-watches.md); [a disk that snapshots filled](bug-return-to-a-full-disk.md); [a slow booking](bug-sold-out-counter.md); [a gap in a repair's yielding](bug-repair-outlives-return.md); [a longer route that throttled a link](bounding-deep-buffers.md) |
+| the fixes | [slow wide watches](bug-one-write-freezes-watches.md); [a disk that snapshots filled](bug-return-to-a-full-disk.md); [a slow booking](bug-sold-out-counter.md); [a gap in a repair's yielding](bug-repair-outlives-return.md); [a longer route that throttled a link](bug-longer-route-throttles.md), whose cause was then reverted |
 
 Four of the last five were new with their fixes, and no test in the suite had shown them.
 
