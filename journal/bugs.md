@@ -94,6 +94,7 @@ Each file names its tests. Older entries that these fixes changed say so themsel
 | [Writes were slowed to replace a learner's disk behind a thin link](bug-thin-learner-replacement.md) | fixed |
 | [`LeaseTimeToLive` said too little behind a cut link, and after an outage](bug-time-to-live.md) | fixed |
 | [New nodes got their share of leaders only by chance](bug-uneven-leaders.md) | fixed for idle nodes |
+| [A new leader stalled on a long queue for one lock](bug-new-leader-and-a-long-lock-queue.md) | fixed |
 | [The manual's recipes said "no room" and then booked, or "done" with nothing applied](bug-unfenced-refusal.md) | fixed |
 | [Damage that no row's checksum shows](bug-unsummed-damage.md) | fixed for logged transactions and their outcomes; the rest is marked |
 | [A replica that was added again got no snapshot for over a minute](bug-wait-for-repeats.md) | fixed |

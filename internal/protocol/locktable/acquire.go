@@ -41,8 +41,8 @@ type Decision struct {
 	RetryAt clock.Instant
 	// Holders has the locks that a writer waits for, unless it is behind another writer in the queue.
 	Holders []group.PrepareRecord
-	// Ahead is how many older writers a prepare has found in its queues, and Longest is the time since the earliest of
-	// them arrived. For one that has waited before, they say only whether there are any.
+	// Ahead is how many older writers a prepare has found in its queues, exactly up to ShedBehind. Longest is the time since
+	// the earliest of them arrived. For one that has waited before, they say only whether there are any.
 	Ahead   int
 	Longest time.Duration
 	// Undecidable is a key on which its verdicts depend on how the pending shares end, or "".
@@ -78,16 +78,21 @@ func (t *Table[T]) Acquire(w *Waiter[T]) (d Decision) {
 	return d
 }
 
-// olderWriters counts the queued writers that are older than w and conflict with it.
+// olderWriters counts the queued writers that are older than w and conflict with it. Beyond ShedBehind the count decides
+// nothing, and is left short: a new leader is given all of a queue at once.
 func (t *Table[T]) olderWriters(w *Waiter[T]) (count int, longest time.Duration) {
-	for other := range t.writers.rivals(w.Footprint) {
-		if other.Age.Compare(w.Age) >= 0 || !other.conflicts(w.Footprint, w.Shares) {
+	now := t.clock.Now()
+	matters := func(other *Waiter[T]) bool {
+		return (count < t.knobs.ShedBehind || now.Sub(other.Arrived) > longest) && other.Age.Compare(w.Age) < 0
+	}
+	for other := range t.writers.rivals(w.Footprint, matters) {
+		if !other.conflicts(w.Footprint, w.Shares) {
 			continue
 		}
 		if w.Waited > 0 {
 			return 1, 0 // counting them at every wake would take quadratic time
 		}
-		count, longest = count+1, max(longest, t.clock.Now().Sub(other.Arrived))
+		count, longest = count+1, max(longest, now.Sub(other.Arrived))
 	}
 	return count, longest
 }
@@ -130,11 +135,10 @@ func (t *Table[T]) mayWait(w *Waiter[T]) (Result, clock.Instant) {
 // then have the lock's transaction finished.
 func (t *Table[T]) Wounds(lock *group.PrepareRecord) bool {
 	held := lock.Held()
-	for w := range t.writers.rivals(held) {
-		older := w.Age.Compare(lock.Age) < 0
+	for w := range t.writers.rivals(held, func(w *Waiter[T]) bool { return w.Age.Compare(lock.Age) < 0 }) {
 		waited := t.clock.Now().Sub(w.Arrived) > t.knobs.WoundAfter
 		pressed := w.Mode == Prepare || t.clock.Age(w.Age.Born) >= writeWoundsAfter
-		if older && waited && pressed && w.conflicts(held, lock.Shares()) {
+		if waited && pressed && w.conflicts(held, lock.Shares()) {
 			return true
 		}
 	}

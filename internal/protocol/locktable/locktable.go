@@ -104,6 +104,7 @@ type Table[T any] struct {
 	queued           int // how many waiters they hold
 	serial           uint64
 	changed          []keys.Span // the queues that Changed will return
+	walked           int         // the waiters that WakeUncrowded has gone through since Changed was called
 }
 
 // New returns an empty table for the locks of a state.
@@ -184,8 +185,14 @@ func (t *Table[T]) Writers(set keys.Set) []*Waiter[T] { return inOrder(&t.writer
 func (t *Table[T]) Wake(set keys.Set) iter.Seq[T] { return t.wake(t.Writers(set)) }
 
 // WakeUncrowded is Wake, except for the crowds that only compare one of the keys. It touches those, since to go through them
-// whenever one of their kind unlocks would take quadratic time.
+// whenever one of their kind unlocks would take quadratic time. So would going through a long queue for each of a burst of
+// entries, such as a new leader's. It therefore only touches, once it has gone through walksPerChange waiters.
 func (t *Table[T]) WakeUncrowded(set keys.Set) iter.Seq[T] {
+	const walksPerChange = 2048 // a few milliseconds' worth
+	if t.walked >= walksPerChange {
+		t.Touch(set)
+		return t.wake(nil)
+	}
 	var waiting []*Waiter[T]
 	for i := range set {
 		one, index := set[i:i+1], &t.writers.using
@@ -195,6 +202,7 @@ func (t *Table[T]) WakeUncrowded(set keys.Set) iter.Seq[T] {
 		}
 		waiting = slices.AppendSeq(waiting, index.Overlapping(one))
 	}
+	t.walked += len(waiting)
 	return t.wake(oldestFirst(waiting))
 }
 
@@ -255,6 +263,6 @@ func (t *Table[T]) Touch(set keys.Set) {
 // Changed returns the keys that have been touched since it was last called. The caller should Wake them.
 func (t *Table[T]) Changed() keys.Set {
 	changed := keys.NewSet(t.changed...)
-	t.changed = nil
+	t.changed, t.walked = nil, 0
 	return changed
 }

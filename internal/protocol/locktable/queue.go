@@ -23,17 +23,25 @@ func (q *queue[T]) remove(w *Waiter[T]) {
 	q.changing.Remove(w.Footprint.Writes, w)
 }
 
-// rivals yields, once each, the waiters that may conflict with a footprint. Those that only compare a key which it too
-// only compares are not among them. There may be thousands, as every put with a lease compares that lease's rows.
-func (q *queue[T]) rivals(f kv.Footprint) iter.Seq[*Waiter[T]] {
+// rivals yields, once each, the waiters that pass a cheap test and may conflict with a footprint. Those that only compare a
+// key which it too only compares are not among them. There may be thousands, as every put with a lease compares that lease's rows.
+func (q *queue[T]) rivals(f kv.Footprint, test func(*Waiter[T]) bool) iter.Seq[*Waiter[T]] {
 	return func(yield func(*Waiter[T]) bool) {
-		for w := range q.using.Distinct(f.Writes) {
-			if !yield(w) {
+		seen := make(map[*Waiter[T]]bool)
+		visit := func(w *Waiter[T]) bool {
+			if !test(w) || seen[w] {
+				return true
+			}
+			seen[w] = true
+			return yield(w)
+		}
+		for w := range q.using.Overlapping(f.Writes) {
+			if !visit(w) {
 				return
 			}
 		}
-		for w := range q.changing.Distinct(f.All.Without(f.Writes)) {
-			if !w.Footprint.All.Overlaps(f.Writes) && !yield(w) {
+		for w := range q.changing.Overlapping(f.All.Without(f.Writes)) {
+			if !visit(w) {
 				return
 			}
 		}
@@ -42,8 +50,8 @@ func (q *queue[T]) rivals(f kv.Footprint) iter.Seq[*Waiter[T]] {
 
 // holdsUp reports whether w conflicts with some waiter here that still waits.
 func (q *queue[T]) holdsUp(w *Waiter[T]) bool {
-	for other := range q.rivals(w.Footprint) {
-		if other.Queued() && other.conflicts(w.Footprint, w.Shares) {
+	for other := range q.rivals(w.Footprint, (*Waiter[T]).Queued) {
+		if other.conflicts(w.Footprint, w.Shares) {
 			return true
 		}
 	}
