@@ -81,3 +81,14 @@ A fresh clone of 1b7a7205 had failed once in this stage, and the test's name was
 | `revisions.TestAWriteOnItsWayIsNotMissed/calm` | once, race-built, beside three other packages | Its nodes kept missing each other's heartbeats for 7 s, and one refused a request. Another test's cluster had requests of 4 s that ended in the same second, so the machine had stalled. That it was short of cores is inferred from a load of 70. The package takes 5.4 cores by itself, and passed so. [Fewer such packages now run at once](bug-crowded-race-tests.md). |
 | `sim.TestBadMemory` | on seed 32, once seeds had moved | [An old bug](bug-majority-with-one-damage.md). |
 | `faults.TestRecoverFromOneNodeThatLacksSomeGroups` | hung once, for 16 minutes, on a healthy cluster | Its last reads took every node's address as soon as each site had its replicas. One wiped node joined the new store a second after the others, and got its new port 2 s later. The test dialled the old one, with no deadline. Each try now looks the address up, and has 15 s of the same 90. The race was not reproduced. |
+
+## Since c66b8847
+
+| test | when | cause |
+| --- | --- | --- |
+| `chaos.TestWrongDisks`, `TestShortRun`, `TestOperators` | once, at 0334e7dd, beside a tester's clusters and other test runs, at a load of 90 to 150 | Only limits of time, in the reports that were read all within the same minute, with the recorders themselves stalled for 22 to 26 s. The first two passed at f2e9a2fc at a load of 50 to 60. That commit also reverts the bound on deep buffers, so **the crowding is the likely cause, and not a proven one.** |
+| `limits.TestAFloodOfAnyMethodHoldsUpNoOtherUser/Lease.LeaseGrant` | once, in the same run | [A bug](bug-new-leader-and-a-long-lock-queue.md). |
+| `sim.TestCongested` | on seed 24 and others, after a fix | A panic, from the first version of the change to how arrears are paid back. |
+| `sim.TestRanges` | on seed 57, once seeds had moved | [A bug](bug-split-awaits-its-voter.md). |
+| `sketch.TestNewNodesGetTheirShareOfLeaders` | after a fix | [A bug](bug-uneven-leaders.md). |
+| `sim.TestBookings` | on seed 37 | The checker, which was changed in a commit of its own. |

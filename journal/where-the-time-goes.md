@@ -6,6 +6,22 @@ The sections here are newest first.
 
 To repeat a table, run `shapeshift bench workloads/harbourline.yaml`, and read "where the time goes" in [its report](../docs/bench.md#reading-the-report).
 
+## After the fixes for slow machines and hot keys
+
+c66b8847 and 10c587b4 took turns at the full rate, on seed 8419, on a quiet machine of 32 AMD EPYC cores. Nothing failed, and no answer was wrong. Each cell has the three runs.
+10c587b4 still had the bound on deep buffers, which was then reverted. It lacks the later changes to the admission of floods and to long lock queues.
+
+| | c66b8847 | 10c587b4 |
+| --- | --- | --- |
+| **mean, ms** | 31.10, 43.34, 24.35 | 25.34, 24.54, 24.94 |
+| day | 10.7, 7.42, 6.91 | 7.59, 7.88, 7.92 |
+| its slowest 0.1% | 226, 212, 165 | 255, 289, 387 |
+| night | 105.7, 171.2, 83.3 | 87.2, 83.1, 84.7 |
+| CPU, µs an operation | 172, 160, 167 | 172, 167, 173 |
+| the machine's cores waited for their host, s | 830, 847, 11 | 150, 12, 9 |
+
+The first two runs of c66b8847 were starved by their host, so **no gain is shown.** Against its one calm run, the mean is 0.2 to 0.6 ms worse, and the day 1 ms. The day's tail is longer in every run. **The cause was not looked for.**
+
 ## After the work on capacity
 
 0b4a8d48 and a3f917d5 took turns at the full rate, on seed 7301, with 15 nodes on a quiet machine of 32 AMD EPYC cores. Nothing failed, and no answer was wrong. Each cell has the three runs.
